@@ -1,13 +1,11 @@
 package adapters
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/command"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/proxy"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -23,19 +21,6 @@ func TestNoJobLacksTheDataThatALimitHasStopped(t *testing.T) {
 			}
 		}
 	}}.playAll(t, cluster)
-}
-
-func TestOpenBugPushPassesAStoppedSortOfItsList(t *testing.T) {
-	t.Parallel()
-	scene{only: "go-client", play: func(b bench) {
-		b.expect(b.sendTogether("SETRANGE @value 1000000 x", "RPUSH @names"+strings.Repeat(" value", 50)), "1000001 50")
-		last := b.expect(b.sendTogether("SORT @names BY nosort GET @* STORE @data", "RPUSH @names value", "RPUSH @jobs job"), "-OOM .* (1|"+outOfTurn+")")
-		var symptom error
-		if last == "1" {
-			symptom = errors.New("the job was pushed")
-		}
-		knownbug.ExpectSometimes(b.T, "L68", symptom) // the pushes must reach the node before it has applied the SORT
-	}}.playAll(t, testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_MEMORY=256MiB"}}))
 }
 
 const (

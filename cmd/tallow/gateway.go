@@ -18,12 +18,13 @@ import (
 )
 
 type gatewayCommand struct {
-	Listen         listenAddress `required:"" placeholder:"HOST:PORT" help:"Where clients connect."`
-	Seeds          addressList   `required:"" placeholder:"ADDRS" help:"Client addresses of some nodes, as host:port,host:port,..."`
-	RequestTimeout time.Duration `placeholder:"DURATION" help:"How long to try a request, across failovers (default: 4s, and 1.5s for a write whose resend might count twice). If you set it, it holds for both."`
-	MaxConnections uint32        `default:"20000" help:"Clients served at once. Lowered to fit the limit on open files."`
-	Buffers        byteSize      `placeholder:"SIZE" help:"Memory for all clients' requests and replies (default: 1GiB, or less on a small machine or in a small container)."`
-	AwaitUpgrade   bool          `help:"Listen only once every controller and node runs this release or a later one."`
+	Listen            listenAddress `required:"" placeholder:"HOST:PORT" help:"Where clients connect."`
+	Seeds             addressList   `required:"" placeholder:"ADDRS" help:"Client addresses of some nodes, as host:port,host:port,..."`
+	RequestTimeout    time.Duration `placeholder:"DURATION" help:"How long to try a request, across failovers (default: 4s)."`
+	PlainWriteTimeout time.Duration `placeholder:"DURATION" help:"How long a pipeline with a write without a request ID may make no progress. Keep it below the clients' own timeout (default: --request-timeout if that is set, or 1.5s)."`
+	MaxConnections    uint32        `default:"20000" help:"Clients served at once. Lowered to fit the limit on open files."`
+	Buffers           byteSize      `placeholder:"SIZE" help:"Memory for all clients' requests and replies (default: 1GiB, or less on a small machine or in a small container)."`
+	AwaitUpgrade      bool          `help:"Listen only once every controller and node runs this release or a later one."`
 
 	loginFlags
 	PasswordFile localPath `group:"Security" placeholder:"FILE" help:"File with the password, which takes the place of --password. Changes to it need no restart."`
@@ -82,7 +83,7 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 			MaxConnections:    connections,
 			BufferBytes:       buffers,
 			AwaitsCollections: true,
-			PlainWriteTimeout: cmp.Or(c.RequestTimeout, conn.DefaultPlainWriteTimeout),
+			PlainWriteTimeout: cmp.Or(c.PlainWriteTimeout, c.RequestTimeout, conn.DefaultPlainWriteTimeout),
 			Logger:            logger,
 		},
 	})

@@ -38,15 +38,16 @@ type nodeCommand struct {
 	Zone        placeName      `help:"A partition's replicas are spread over zones."`
 	Memory      byteSize       `placeholder:"SIZE" help:"Budget of the whole process (default: 2GiB, or less on a small machine or in a small container)."`
 
-	CopyRate       byteSize      `group:"Tuning" placeholder:"SIZE" help:"Bytes a second for sending copies of partitions (default: from 64MiB to 512MiB, as far as clients are not slowed)."`
-	DiskReserve    byteSize      `group:"Tuning" placeholder:"SIZE" help:"Free space, beyond what compactions need, below which only reads and deletes work (default: a quarter of the data, from 128MiB to 2GiB, and less on a small disk)."`
-	KeepLog        byteSize      `group:"Tuning" default:"128MiB" placeholder:"SIZE" help:"Log kept for replicas that lag. One further behind is sent a copy instead."`
-	DropAfter      time.Duration `group:"Tuning" default:"4s" help:"How long a backup may be silent or behind and stay in the in-sync set."`
-	Heartbeat      time.Duration `group:"Tuning" default:"50ms" help:"Longest time between messages to a peer. Idle nodes spend most of their CPU on these."`
-	Silence        time.Duration `group:"Tuning" default:"125ms" help:"How long a peer may go unheard before it is suspected. One that has been slow lately gets longer."`
-	AuditInterval  time.Duration `group:"Tuning" default:"6h" help:"How often the replicas of each partition compare their data."`
-	MaxConnections int           `group:"Tuning" default:"20000" help:"Most clients served at once."`
-	SocketThreads  uint8         `group:"Tuning" placeholder:"N" help:"Threads that serve clients' sockets (default: as many as the load needs and the machine has cores for)."`
+	CopyRate          byteSize      `group:"Tuning" placeholder:"SIZE" help:"Bytes a second for sending copies of partitions (default: from 64MiB to 512MiB, as far as clients are not slowed)."`
+	DiskReserve       byteSize      `group:"Tuning" placeholder:"SIZE" help:"Free space, beyond what compactions need, below which only reads and deletes work (default: a quarter of the data, from 128MiB to 2GiB, and less on a small disk)."`
+	KeepLog           byteSize      `group:"Tuning" default:"128MiB" placeholder:"SIZE" help:"Log kept for replicas that lag. One further behind is sent a copy instead."`
+	DropAfter         time.Duration `group:"Tuning" default:"4s" help:"How long a backup may be silent or behind and stay in the in-sync set."`
+	Heartbeat         time.Duration `group:"Tuning" default:"50ms" help:"Longest time between messages to a peer. Idle nodes spend most of their CPU on these."`
+	Silence           time.Duration `group:"Tuning" default:"125ms" help:"How long a peer may go unheard before it is suspected. One that has been slow lately gets longer."`
+	AuditInterval     time.Duration `group:"Tuning" default:"6h" help:"How often the replicas of each partition compare their data."`
+	MaxConnections    int           `group:"Tuning" default:"20000" help:"Most clients served at once."`
+	PlainWriteTimeout time.Duration `group:"Tuning" default:"1.5s" help:"How long a pipeline with a write without a request ID may make no progress, up to 4s. Keep it below the clients' own timeout."`
+	SocketThreads     uint8         `group:"Tuning" placeholder:"N" help:"Threads that serve clients' sockets (default: as many as the load needs and the machine has cores for)."`
 
 	SlowlogLogSlowerThan uint32 `group:"Tuning" default:"10000" placeholder:"MICROSECONDS" help:"How long a command must hold its partition to enter the slow log (default: 10000)."`
 	SlowlogMaxLen        uint16 `group:"Tuning" default:"128" help:"Entries that the slow log keeps."`
@@ -108,6 +109,7 @@ func (c *nodeCommand) config(logger *slog.Logger) (node.Config, error) {
 	if config.OpenFiles, err = openfiles.Divide(openfiles.ForNode); err != nil {
 		return config, err
 	}
+	config.Server.PlainWriteTimeout = c.PlainWriteTimeout
 	config.Server.MaxConnections = min(config.Server.MaxConnections, config.OpenFiles.Clients)
 	if err = c.secure(&config, hostname); err != nil {
 		return config, err
@@ -171,6 +173,8 @@ func (c *nodeCommand) check(config node.Config) error {
 		return fmt.Errorf("--socket-threads must be %d at most", wait.MaxSubloops)
 	case c.SlowlogMaxLen > slowlog.LongestLog:
 		return fmt.Errorf("--slowlog-max-len must be %d at most", slowlog.LongestLog)
+	case c.PlainWriteTimeout <= 0:
+		return errors.New("--plain-write-timeout must be above 0")
 	case c.MaxConnections < 1:
 		return errors.New("--max-connections must be at least 1")
 	case config.AuditInterval < time.Second:

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 )
 
 // This file ends requests that have waited too long: by the Host's own limit, Tuning.Hold, or because their submitter
-// has expired them. [call.Expiry] has the rules for the latter.
+// has expired them. [call.Request.Expire] has the rules for the latter.
 
 const (
 	// briefWait is longer than a request usually waits for its turn.
@@ -17,12 +18,18 @@ const (
 	// commitWait is how long a logged write may wait for its commit, even if it expires at once. It must end before the half
 	// second after which Jedis resends.
 	commitWait = 350 * time.Millisecond
+	// stillQueue is how long a queue must have served nobody to count as standing still.
+	stillQueue = 500 * time.Millisecond
 )
 
 // endExpired ends the expired requests that wait for a commit or a confirmation.
 func (in *inflight) endExpired(inOutage bool) {
 	r := in.replica
-	isExpired := func(p pending) bool { return p.HasExpired(inOutage, false) }
+	if applied := r.Applied(); applied != in.applied {
+		in.applied, in.appliedAt = applied, r.host.now
+	}
+	logMoves := !inOutage && in.appliedAt != 0 && r.host.now-in.appliedAt < stillQueue
+	isExpired := func(p pending) bool { return p.HasExpired() && (!logMoves || !p.Logged) }
 	if !slices.ContainsFunc(in.writes.Items(), isExpired) && !slices.ContainsFunc(in.reads.Items(), isExpired) {
 		return
 	}
@@ -34,16 +41,16 @@ func (in *inflight) endExpired(inOutage bool) {
 }
 
 // endExpiredInRuns ends a gateway's expired requests that are held behind those of its other clients. The first of a flow is left to endHeld.
-func (a *admission) endExpiredInRuns(end func(*call.Request)) {
+func (a *admission) endExpiredInRuns(flows iter.Seq[*flow], end func(*call.Request)) {
 	r := a.replica
-	for f := range a.held.all {
+	for f := range flows {
 		requests := f.requests.Items()
 		if first := &requests[0]; r.host.now-first.arrived < briefWait || !first.InRuns || !first.ConnMayHaveExpired() {
 			continue // a look at each request in each tick would slow the core by more, the longer its backlog
 		}
 		kept := 1
 		for _, p := range requests[1:] {
-			if p.Expiry() == call.Expired {
+			if p.HasExpired() {
 				end(p.Request)
 				continue
 			}

@@ -34,10 +34,15 @@ func (a *admission) tick() bool {
 	case r.HasWorkingQuorum():
 		end = func(request *call.Request) { h.finish(request, call.Busy) } // clients ration their retries only after an overload
 	}
-	a.endExpiredInRuns(end)
-	a.endHeld(func(f *flow) bool {
+	queueMoves := !isOut && a.held.movedAt != 0 && h.now-a.held.movedAt < stillQueue
+	if queueMoves {
+		a.endExpiredInRuns(a.held.unqueued, end)
+	} else {
+		a.endExpiredInRuns(a.held.all, end)
+	}
+	a.endHeld(func(f *flow, isQueued bool) bool {
 		first := f.requests.Front()
-		return h.now-f.movedAt >= patience || first.HasExpired(isOut, true) && !r.isBeingPromised(first)
+		return h.now-f.movedAt >= patience || first.HasExpired() && (!queueMoves || !isQueued) && !r.isBeingPromised(first)
 	}, end)
 	r.shedder.updateFull()
 	a.retry()

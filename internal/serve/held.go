@@ -72,6 +72,8 @@ type heldRequests struct {
 	flows                                  map[uint64]*flow
 	ready, writers, blocked, locked, aside fifo.Queue[*flow]
 	count                                  int
+	// movedAt is when a held request was last started.
+	movedAt time.Duration
 }
 
 func (q *heldRequests) Len() int { return q.count }
@@ -111,6 +113,15 @@ func (q *heldRequests) queued(yield func(*flow) bool) {
 	left := len(q.flows) - q.locked.Len() - q.aside.Len()
 	for f := range q.all {
 		if left--; left < 0 || !yield(f) {
+			return
+		}
+	}
+}
+
+// unqueued yields the other flows.
+func (q *heldRequests) unqueued(yield func(*flow) bool) {
+	for _, f := range slices.Concat(q.locked.Items(), q.aside.Items()) {
+		if !yield(f) {
 			return
 		}
 	}
@@ -231,7 +242,7 @@ func (a *admission) giveTurn(list *fifo.Queue[*flow]) (more bool) {
 		}
 		if why == none {
 			a.popHeld(f)
-			f.movedAt, started = h.now, true
+			f.movedAt, a.held.movedAt, started = h.now, h.now, true
 			r.shedder.noteMove(waited)
 		} else if why.holdsOnlyRun() && flowKey(p.Request, why) != f.key {
 			a.hold(a.popHeld(f), why)
@@ -276,11 +287,12 @@ func (a *admission) prepareAhead(f *flow) {
 }
 
 // endHeld ends the first requests of each flow, for as long as they are due or follow one that was refused.
-func (a *admission) endHeld(due func(*flow) bool, end func(*call.Request)) {
+func (a *admission) endHeld(due func(f *flow, isQueued bool) bool, end func(*call.Request)) {
 	for _, list := range a.held.lists() {
+		isQueued := list != &a.held.locked && list != &a.held.aside
 		for range list.Len() {
 			f := list.Pop()
-			a.endFirstOf(f, due, end)
+			a.endFirstOf(f, func(f *flow) bool { return due(f, isQueued) }, end)
 			if f.requests.Len() > 0 {
 				list.Push(f)
 			} else {

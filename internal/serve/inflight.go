@@ -2,10 +2,12 @@ package serve
 
 import (
 	"slices"
+	"time"
 
 	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/base/prefetch"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
@@ -23,6 +25,9 @@ type inflight struct {
 	offers      []*offer
 	offerByLock map[*twophase.Lock]*offer
 	seen        *seenTable
+	// applied is the last entry that had been applied at the latest tick, and appliedAt when that was first so.
+	applied   clustermap.Seq
+	appliedAt time.Duration
 }
 
 // any reports whether any request has started and is unanswered.

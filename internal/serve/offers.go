@@ -223,7 +223,7 @@ func (r *partition) tickOffers() {
 		case !h.Machine.Blocks(r.id).Has(o.lock) && r.running == nil: // a restore has dropped it
 			in.giveUpOffer(o)
 		case !works:
-			if !in.isPatient(o.pending) && (o.Abandoned.Load() || o.HasExpired(true, false) || h.now-o.started >= h.tuning.Hold) {
+			if !in.isPatient(o.pending) && (o.Abandoned.Load() || o.HasExpired() || h.now-o.started >= h.tuning.Hold) {
 				in.giveUpOffer(o)
 			}
 		case r.running == nil && r.lead.openTake(o.lock).verdictAt <= r.Applied():

@@ -106,9 +106,9 @@ func (s *shedder) shedSome() {
 	const mostInStep = 512
 	h, refused := r.host, 0
 	if r.admission.held.Len() > 0 && r.Serving() && s.isShedding() {
-		isStale := func(f *flow) bool {
+		isStale := func(f *flow, _ bool) bool {
 			first := f.requests.Front()
-			return refused < mostInStep && h.waited(first) > h.tuning.ShedWait && !settles(first.Request)
+			return refused < mostInStep && h.waited(first) > h.tuning.ShedWait && !settles(first.Request) && !first.Patient
 		}
 		r.admission.endHeld(isStale, func(request *call.Request) {
 			refused++

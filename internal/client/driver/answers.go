@@ -151,7 +151,7 @@ func (q *partitionQueue) failAttempt(r *request, cause error, now instant) {
 			q.firstFailure = now
 		}
 	}
-	q.lastError, r.metOutage = cause, r.metOutage || q.round.unavailable
+	q.lastError = cause
 	if !r.mayResend() {
 		q.giveUp(r, cmp.Or(r.abortCause, cause), errOutOfTurn)
 	}

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strconv"
 	"time"
@@ -23,9 +24,6 @@ const searchPause = 10 * time.Microsecond
 
 // longestRun is how long an awaited request may outlast its timeout. It is well within the usual retention of request IDs.
 const longestRun = 5 * time.Minute
-
-// longestInsistence bounds the wait for a partition that answers, but never has time.
-const longestInsistence = 30 * time.Second
 
 // cancelGrace is how long a node may be silent about a cancelled write. Stock clients outwait a gateway by a second.
 const cancelGrace = 750 * time.Millisecond
@@ -96,7 +94,7 @@ func (q *partitionQueue) isOverdue(r *request, now instant) bool {
 	if r.expired {
 		return now >= q.sparedUntil-max(timeout-cancelGrace, 0)
 	}
-	return now-r.submitted > timeout && now >= q.sparedUntil && (q.round.unavailable || !r.isInsisted(now))
+	return now-r.submitted > timeout && now >= q.sparedUntil
 }
 
 // isAwaited reports whether a request goes on beyond its timeout: its reply is arriving, a node may be running it,
@@ -161,11 +159,7 @@ func (c *conn) cancelOrExpire(r *request) {
 func (c Caller) ExpireTurns(slot clustermap.Slot, number uint64) {
 	c.client.mu.Lock()
 	defer c.client.unlock()
-	key := keyOfQueue(noStream, unrouted)
-	if routes := c.client.router.routes; routes != nil {
-		key = keyOfQueue(c.stream, routes.partition(slot))
-	}
-	q := c.client.queues[key]
+	q := c.queueOfTurns(slot)
 	if q == nil {
 		return
 	}
@@ -193,14 +187,46 @@ func (q *partitionQueue) dropCancelled(now instant) {
 	q.searchAt = now
 	for r := range q.requests.all {
 		q.searchAt += searchPause
-		switch err := r.ctx.Err(); {
-		case err == nil:
-		case r.mayBeRepeatedBlindly() && r.take == nil && q.cancelOverdue(r, now): // if its node refuses it, a resend may run
-			q.abortFrom(r, errOutOfTurn, false)
-		default:
-			q.endCancelled(r, now)
+		if r.ctx.Err() != nil {
+			q.dropCancelledRequest(r, now)
 		}
 	}
+}
+
+func (q *partitionQueue) dropCancelledRequest(r *request, now instant) {
+	if r.mayBeRepeatedBlindly() && r.take == nil && q.cancelOverdue(r, now) { // if its node refuses it, a resend may run
+		q.abortFrom(r, errOutOfTurn, false)
+	} else {
+		q.endCancelled(r, now)
+	}
+}
+
+// CancelTurn is for a gateway, whose client has left. The stream's request with that turn ends as if its context had.
+func (c Caller) CancelTurn(slot clustermap.Slot, number uint64) {
+	c.client.mu.Lock()
+	defer c.client.unlock()
+	q := c.queueOfTurns(slot)
+	if q == nil {
+		return
+	}
+	for r := q.requests.tail; r != nil; r = r.prev {
+		if r.stream == c.stream && r.turn.Number == number {
+			ctx, cancel := context.WithCancel(r.ctx)
+			cancel()
+			r.ctx, q.cancellable = ctx, true
+			q.dropCancelledRequest(r, now())
+			q.advance(now())
+			return
+		}
+	}
+}
+
+// queueOfTurns returns the queue that has the stream's requests for a slot, or nil.
+func (c Caller) queueOfTurns(slot clustermap.Slot) *partitionQueue {
+	if routes := c.client.router.routes; routes != nil {
+		return c.client.queues[keyOfQueue(c.stream, routes.partition(slot))]
+	}
+	return c.client.queues[keyOfQueue(noStream, unrouted)]
 }
 
 func (q *partitionQueue) timeoutError(r *request) error {

@@ -49,7 +49,7 @@ func (q *partitionQueue) answerShed(r *request, refusal Error, now instant) {
 	c := q.client
 	c.stats.Overloads++
 	switch {
-	case r.abortCause != nil || !r.isInDoubt() && !c.options.Patient && now >= c.patientUntil && !r.isInsisted(now) && !c.retries.spend():
+	case r.abortCause != nil || !r.isInDoubt() && !c.options.Patient && now >= c.patientUntil && !r.turn.Patient && !c.retries.spend():
 		q.giveUp(r, refusal, refusal)
 	case r.stream == noStream && !q.key.backsOff():
 		q.remove(r)

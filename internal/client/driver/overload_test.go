@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -111,19 +112,17 @@ func TestDoubtfulAndPatientRequestsOutlastTheBudget(t *testing.T) {
 	}
 }
 
-func TestInsistedRequestOutlastsAnOverloadButNoOutage(t *testing.T) {
-	for _, last := range []string{":1", "-CLUSTERDOWN"} {
+func TestPatientRequestIsRetriedThroughAnOverloadUntilItsTimeout(t *testing.T) {
+	for _, last := range []string{":1", shedReply} {
 		f := newFakeCluster(t)
-		c, turn := f.client(Options{QuietAfter: time.Hour}), firstTurn()
-		c.retries.owed, c.options.Timeout = savedRetries*retryPrice, time.Second
-		turn.Refusals.Insist(turn.Number)
+		c, turn := f.client(Options{QuietAfter: time.Hour, Timeout: time.Minute}), firstTurn()
+		c.retries.owed, turn.Patient = savedRetries*retryPrice, true
 		result := send(t, c.Stream().InTurn(turn), "INCR", "hot")
-		for _, reply := range []string{shedReply, shedReply, last} {
-			attempt := f.nodes[0].expect("hot")
-			age(c, time.Second)
-			attempt.reply(reply)
-		}
-		if last == ":1" {
+		f.nodes[0].expect("hot").reply(shedReply)
+		f.nodes[0].expect("hot").reply(shedReply)
+		attempt := f.nodes[0].expect("hot")
+		age(c, time.Minute)
+		if attempt.reply(last); last == ":1" {
 			result.wantReply(t, last)
 		} else {
 			_ = result.wantError(t, "CLUSTERDOWN")
@@ -131,9 +130,25 @@ func TestInsistedRequestOutlastsAnOverloadButNoOutage(t *testing.T) {
 	}
 }
 
+func TestCancelledTurnIsNotSentAgainAndStopsThoseBehindIt(t *testing.T) {
+	f := newFakeCluster(t)
+	c, turn := f.client(Options{QuietAfter: time.Hour, Timeout: time.Minute}), firstTurn()
+	stream := c.Stream()
+	first := send(t, stream.InTurn(turn), "INCR", "hot")
+	attempt := f.nodes[0].expect("hot")
+	stream.CancelTurn(clustermap.SlotOf("hot"), turn.Number)
+	attempt.reply("-CLUSTERDOWN")
+	turn.Number++
+	second := send(t, stream.InTurn(turn), "INCR", "{hot}behind")
+	if receive(t, first).Err == nil {
+		t.Error("the cancelled write succeeded")
+	}
+	_ = second.wantError(t, "TRYAGAIN")
+}
+
 func TestGatewayReportsADoubtAtItsTimeoutInAnOverload(t *testing.T) {
 	f := newFakeCluster(t)
-	c := f.client(Options{QuietAfter: time.Hour, Timeout: longestInsistence / 2})
+	c := f.client(Options{QuietAfter: time.Hour, Timeout: time.Minute})
 	c.retries.owed = savedRetries * retryPrice
 	for _, reply := range []string{shedReply, ":1"} {
 		result := send(t, c.Stream(), "INCR", "hot")
@@ -142,7 +157,7 @@ func TestGatewayReportsADoubtAtItsTimeoutInAnOverload(t *testing.T) {
 	}
 	result := send(t, c.Stream().InTurn(firstTurn()), "INCR", "hot")
 	attempt := f.nodes[0].expect("hot")
-	age(c, longestInsistence/2)
+	age(c, time.Minute)
 	attempt.reply("-UNKNOWN")
 	_ = result.wantError(t, "UNKNOWN")
 	next := send(t, c.Stream(), "INCR", "{hot}next")

@@ -184,8 +184,6 @@ type deadline struct {
 	graceEnds instant
 	// expired says that a gateway has ended its time early.
 	expired bool
-	// metOutage says that an attempt has found no primary that serves.
-	metOutage bool
 	// replyOffered says that it has run, and that a node has offered its long reply.
 	replyOffered bool
 	// urgent says that its node must not hold it back for want of memory (urge.go).
@@ -288,11 +286,6 @@ func (r *request) isPlainWrite() bool { return r.idKind == ownID || r.isWrite() 
 // long, and so have it run twice. That holds for its plain writes, and for whatever the gateway has expired because it delays one.
 func (r *request) mayBeRepeatedBlindly() bool {
 	return (r.mode == forwarded && r.isPlainWrite() || r.expired) && !r.replyOffered
-}
-
-// isInsisted reports whether it is tried on through an overload, beyond its timeout.
-func (r *request) isInsisted(now instant) bool {
-	return r.turn.IsInsisted() && !r.metOutage && now-r.submitted < longestInsistence
 }
 
 // mayHoldOnlyCopy reports whether it may have popped data that this client can still fetch, and its caller can't.

@@ -32,8 +32,8 @@ func (op *Call) Go(write bool, work func(context.Context) ([]byte, error)) {
 // AnswerAside is Go for work that writes nothing. On a connection that many callers share, it holds up none of the others.
 func (op *Call) AnswerAside(work func(context.Context) ([]byte, error)) {
 	c := op.conn
-	if op.Go(false, work); c.order.tagged {
-		c.blocker = nil
+	if op.Go(false, work); c.Tagged() {
+		c.pipe.SetBlocker(nil)
 	}
 }
 

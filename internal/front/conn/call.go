@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/buffers"
+	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 const (
-	untagged = -1
 	// maxPooledBytes is the largest buffer that a pooled call keeps.
 	maxPooledBytes = 4 << 10
 
@@ -23,119 +22,86 @@ const (
 // A Call is one command on its way from request to reply, or one part of a command that
 // spans partitions. Only its connection's worker may use it, except between Start and Finish.
 type Call struct {
-	call.Request // Reply holds the answer, even if no backend sees the call
+	pipeline.Command // its Reply holds the answer, even if no backend sees the call
 	// worker is its conn's. Here it spares the core a cache miss.
 	worker *worker
+	conn   *Conn
 
-	staged
-
-	// Slot is for the handler's use.
-	Slot clustermap.Slot
 	// Then, if set, takes the call's next answer in place of the client. It must answer or release the call.
 	Then func(*Call)
-	// Provisional asks the handler to make the call a provisional take. If it does, it sets Verdict.
-	Provisional bool
-	Verdict     func(delivered bool)
-	accept      func() // see Asker
 	// Resume sends on a call that has not been let Pass, or finishes it with the refusal. Submit needs none.
 	Resume func(refusal error)
+	// Verdict is set by a handler that makes the call a provisional take, as Provisional asks.
+	Verdict func(delivered bool)
+	accept  func() // see Asker
 
-	conn                            *Conn
-	spec                            *command.Spec // until it has been counted
-	sender                          string        // see survey.Sender
-	nextReply                       *Call
-	previousStarted, nextStarted    *Call
-	tag                             int64
-	protocol                        resp.Protocol
-	command                         uint64 // the number of the command that it is, or is a part of
-	sentAt, dispatchedAt, startedAt time.Duration
-	bytes                           int // counted in the conn's callBytes
-	requestBytes                    int // the part of those that its request takes
-	asideBytes                      int // see chargeAside
-	pageBytes                       int // see command.Command.MostPageBytes
-	increments                      bool
-	publication                     *publication // of a PUBLISH
-	answered                        bool
-	pulling                         bool   // its stream's next piece is being made, or its reply rendered
-	estimated                       bool   // it counts in a replyEstimate
-	isPiece                         bool   // its reply continues one that has begun
-	pieces                          Pieces // the rest of its reply, if another process has it
-	invalid                         bool   // it was refused as it was read
-	cameInPieces                    bool
-	hasID                           bool // its client has given it a request ID
-	isWatch, failedWatch            bool
-	execNumber                      uint64         // of the EXEC for which a MULTI's reply is withheld
-	spans                           bool           // several partitions
-	returnsData                     bool           // it is a read, and not a brief one, or a write that may outgrow a limit
-	isScript                        bool           // see command.Taking
-	guard                           *command.Guard // of a block under WATCH
-	fragile                         bool           // its reply may yet break off
-	stuck                           bool           // it counts in its link's stuck load
-	unawaited                       bool           // it would be fragile, were it not so deep in its pipeline
-	gathered                        *gathered      // its reply so far, while none may be sent
-	pop                             uint64         // the same for pops that are alike, and zero for any other call
-	awaitsTurn                      bool           // it is among the takesInLine
-	turnedAway                      bool           // it was refused at its gate, though that answer may not have come yet
-	holdsGate                       bool
-	sent                            bool // all of its reply is in the output
-	streams                         bool // it holds its gate until the rest of its reply has been sent
-	rendered                        bool // Reply.Body is in wire form
+	spec        *command.Spec  // until it has been counted
+	guard       *command.Guard // of a block under WATCH
+	publication *publication   // of a PUBLISH
+	sender      string         // see survey.Sender
+	protocol    resp.Protocol
+	notes       notes
+	startedAt   time.Duration
+
+	bytes        int // counted in the conn's callBytes
+	requestBytes int // the part of those that its request takes
+	asideBytes   int // see chargeAside
+	pageBytes    int // see command.Command.MostPageBytes
+
+	rendered bool // Reply.Body is in wire form
+	pulling  bool // its stream's next piece is being made, or its reply rendered
 	// shared, if set, is the reply in wire form, and belongs to someone else.
-	shared []byte
+	shared   []byte
+	pieces   Pieces    // the rest of its reply, if another process has it
+	gathered *gathered // its reply so far, while none may be sent
+}
+
+// notes are the counts in which a call is included, and the facts that decide how its reply is counted.
+type notes uint8
+
+const (
+	estimated    notes = 1 << iota // in a replyEstimate
+	stuck                          // in its link's stuck load
+	cameInPieces                   // in repliesInPieces
+	failedWatch                    // in unsentWatchErrors
+	invalid                        // it was refused as it was read
+	isPiece                        // its reply continues one that has begun
+	watching                       // it is a WATCH
+)
+
+func (op *Call) has(note notes) bool { return op.notes&note != 0 }
+
+func callOrNil(c *pipeline.Command) *Call {
+	if c == nil {
+		return nil
+	}
+	return callOf(&c.Request)
 }
 
 func callOf(request *call.Request) *Call { return request.Owner.(*Call) }
 
 // NewPart returns a call that has no reply of its own. Its answer goes to then, which must release it.
 func (c *Conn) NewPart(then func(*Call)) *Call {
-	part := c.worker.calls.get()
-	part.Owner, part.conn, part.tag, part.Then = part, c, untagged, then
-	part.worker = c.worker
-	part.command, part.sentAt, part.dispatchedAt = c.commands, c.sentAt(), c.worker.now
-	c.calls++
+	part := c.takeCall()
+	part.Then = then
+	c.pipe.AddPart(&part.Command, c.worker.now)
 	return part
 }
 
-// newCall returns the call for the client's next command. An untagged reply takes
-// its place in the queue now, and a tagged one when it is ready.
+// newCall returns the call for the client's next command.
 func (c *Conn) newCall() *Call {
-	c.commands++
-	op := c.NewPart(nil)
+	op := c.takeCall()
 	op.protocol = c.session.Protocol()
-	op.Turn = c.Turn()
-	switch {
-	case c.order.tagged:
-		op.tag = c.order.nextTag
-		c.order.nextTag++
-	case c.state < orphaned:
-		if c.replies.head == nil {
-			c.headSince = c.worker.now
-		}
-		c.replies.push(op)
-	}
+	c.pipe.Add(&op.Command, c.worker.now)
 	return op
 }
 
-// Cancel abandons the call with a tag, if it is under way, or the rest of its long reply.
-func (c *Conn) Cancel(tag int64) {
-	c.dropLong(tag)
-	if op := c.started.find(tag); op != nil && tag != untagged {
-		op.Abandoned.Store(true)
-		if op.Wait != nil {
-			c.endWait(op.Wait)
-		}
-	}
+func (c *Conn) takeCall() *Call {
+	op := c.worker.calls.get()
+	op.Owner, op.conn, op.worker = op, c, c.worker
+	c.calls++
+	return op
 }
-
-// Urge makes the call with a tag [call.Request.Urgent], if it is under way.
-func (c *Conn) Urge(tag int64) {
-	if op := c.started.find(tag); op != nil && tag != untagged {
-		op.Urgent.Store(true)
-	}
-}
-
-// HoldBackLaterCommands makes the connection start nothing more until this call has its answer.
-func (op *Call) HoldBackLaterCommands() { op.conn.blocker = op }
 
 // SubmitCommand is Submit for the payload of one command.
 func (op *Call) SubmitCommand(parsed *command.Command) {
@@ -145,7 +111,7 @@ func (op *Call) SubmitCommand(parsed *command.Command) {
 	w := op.conn.worker
 	payload := parsed.AppendPayload(w.payload)
 	w.payload = buffers.Reuse(payload, w.maxScratch)
-	if op.Number != 0 && op.Number == op.conn.order.resent {
+	if op.Number != 0 && op.Number == op.conn.resent {
 		command.MarkResent(payload)
 	}
 	op.submit(payload, parsed.Writes(), w.payload == nil, parsed.Spec.Is(command.Brief))
@@ -158,7 +124,7 @@ func (op *Call) SubmitBlock(block *command.Block) {
 		return
 	}
 	payload := block.AppendPayload(nil)
-	if op.conn.blockStart.number == op.conn.order.resent {
+	if op.conn.blockStart.number == op.conn.resent {
 		command.MarkResent(payload)
 	}
 	op.submit(payload, block.Writes(), true, false)
@@ -187,14 +153,15 @@ func (op *Call) submit(payload []byte, write, given, brief bool) {
 	default:
 		op.Payload = append(op.Payload, payload...)
 	}
-	isPart := op.Number == 0 // its reply is gathered by its command, not sent
-	op.Behind, op.Conn, op.Turn = c.started.first != nil, c.session.ID(), c.Turn()
+	op.Behind, op.Conn = c.pipe.UnderWay() > 0, c.session.ID()
 	op.sender = c.currentSender()
 	op.start(len(payload), write)
-	if !isPart {
+	if op.IsPart() { // its reply is gathered by its command, not sent
+		op.Turn = c.pipe.Turn()
+	} else {
 		op.Allowance = &c.allowance
 	}
-	if isPart || op.Pass(brief) {
+	if op.IsPart() || op.Pass(brief) {
 		c.worker.add(&op.Request)
 	}
 }
@@ -209,8 +176,7 @@ func (op *Call) start(size int, write bool) {
 	c := op.conn
 	op.Write, op.startedAt, op.Waited = write, c.worker.now, c.worker.now-c.receivedAt
 	c.hasWritten = c.hasWritten || write
-	c.started.add(op)
-	op.insistOnOpening()
+	c.pipe.Start(&op.Command)
 	op.holdRequest(size)
 }
 
@@ -251,9 +217,7 @@ func (op *Call) returned() {
 	if op.asideBytes != 0 {
 		op.chargeAside(-op.asideBytes)
 	}
-	op.leaveStarted()
 	op.endStuck()
-	op.noteReturn()
 	c.noteReply(op)
 	op.LeaveBudget()
 	op.logIfSlow()
@@ -264,12 +228,6 @@ func (op *Call) returned() {
 		op.Reply.Body = resp.AppendError(op.Reply.Body[:0], w.server.service.Explain(op))
 	}
 	op.conclude()
-}
-
-func (op *Call) leaveStarted() {
-	c := op.conn
-	c.started.remove(op)
-	c.awaitsCalls = c.awaitsCalls && c.started.first != nil
 }
 
 // Answer gives a call its neutral reply, which is sent when its turn comes.
@@ -300,57 +258,57 @@ func (op *Call) conclude() {
 	if op.Removes {
 		op.giveVerdict()
 	}
-	op.leaveStage()
-	if len(c.announcers) > 0 {
-		delete(c.announcers, op)
-	}
-	if c.blocker == op {
-		c.blocker = nil
-	}
+	op.settle()
 	if then := op.Then; then != nil {
 		op.Then = nil
 		then(op)
 		return
 	}
 	op.count()
-	op.noteOutcome()
-	if c.state >= orphaned {
+	op.noteTaken()
+	if op.guard != nil && op.refusal() != command.NotRefused {
+		c.session.Transaction.KeepGuard(op.guard)
+	}
+	if c.state < orphaned {
+		if op.isLong() {
+			op.setAside()
+		}
+		op.holdReply()
+	}
+	if c.pipe.Answer(&op.Command, op.hasMore()); c.state >= orphaned {
 		op.Release()
-		return
 	}
-	op.answered = true
-	if c.place.pace == resting && op.isError() {
-		c.spell.lastError = max(c.spell.lastError, op.Number)
+}
+
+// settle tells the pipeline what the call's present reply means for the commands behind it.
+func (op *Call) settle() {
+	outcome := op.refusal()
+	if op.Write && outcome == command.NotRefused && op.isError() && command.IsTooLong(op.Err()) { // as when APPEND outgrows a value
+		outcome = command.Withheld
 	}
-	if op.isLong() {
-		op.setAside()
-	}
-	op.holdReply()
-	op.settleOrder()
-	op.forgetRequestInLull()
-	if op.tag != untagged {
-		c.replies.push(op)
-	}
+	op.conn.pipe.Settle(&op.Command, outcome, op.worker.now)
 }
 
 // Release ends a call that is not under way.
 func (op *Call) Release() {
 	c := op.conn
-	op.leaveStage()
-	op.releaseOrder()
+	c.pipe.Release(&op.Command)
+	if op.IsAssured() {
+		c.worker.server.budget.Add(-int64(op.pageBytes))
+	}
 	op.closeStream()
 	op.RefundReply()
-	if op.cameInPieces {
+	if op.has(cameInPieces) {
 		c.repliesInPieces--
 	}
 	c.calls--
 	c.callBytes -= op.bytes
-	if op.failedWatch {
+	if op.has(failedWatch) {
 		c.unsentWatchErrors--
 	}
 
-	if c.spell.run == op {
-		c.spell.run = nil
+	if c.streak.run == op {
+		c.streak.run = nil
 	}
 
 	payload, body := buffers.Reuse(op.Payload, maxPooledBytes), buffers.Recycle(op.Reply.Body, maxPooledBytes)
@@ -366,10 +324,10 @@ func (op *Call) isError() bool { return !op.rendered && resp.IsError(op.Reply.Bo
 
 // refusal classifies the call's reply. One in wire form may be a run of refusals, of which the first counts.
 func (op *Call) refusal() command.Refusal {
-	if !op.rendered {
+	if !op.rendered && op.shared == nil {
 		return command.RefusalIn(op.Reply.Body)
 	}
-	if rest, isError := bytes.CutPrefix(op.Reply.Body, []byte("-")); isError {
+	if rest, isError := op.errorMessage(); isError {
 		message, _, _ := bytes.Cut(rest, []byte("\r"))
 		return command.Error(message).Refusal()
 	}

@@ -16,10 +16,10 @@ const visitedTogether = 256
 // Activity implements session.Session.Connection.
 func (c *Conn) Activity() session.Activity {
 	a := session.Activity{
-		Idle: c.worker.now - max(c.opened, c.receivedAt, c.sentLastAt), Commands: c.commands, Blocked: len(c.parked) > 0,
+		Idle: c.worker.now - max(c.opened, c.receivedAt, c.sentLastAt), Commands: c.pipe.Count(), Blocked: len(c.parked) > 0,
 		InputBytes: len(c.input) + c.ahead.input.bytes, OutputBytes: c.backlog.bytes, CallBytes: c.callBytes, Received: c.received, Sent: c.written,
 	}
-	if c.started.first != nil {
+	if c.pipe.UnderWay() > 0 {
 		a.Idle = 0 // the wait is the server's
 	}
 	if p := c.pushes; p != nil {

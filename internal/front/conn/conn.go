@@ -1,13 +1,13 @@
 package conn
 
 import (
-	"context"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/budget"
 	"lanternfall.example/tallow/internal/front/library"
+	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/front/subscriber"
 	"lanternfall.example/tallow/internal/front/transport"
@@ -29,6 +29,17 @@ const (
 	closed
 )
 
+// owed says what would be lost with a connection's unsent replies.
+type owed uint8
+
+const (
+	owesNothing owed = iota
+	// owesData: the reply of a read, which can be had again.
+	owesData
+	// owesTaken: data that a write has removed.
+	owesTaken
+)
+
 // A Conn is one client's connection. Only its worker may use it.
 type Conn struct {
 	worker  *worker
@@ -36,6 +47,7 @@ type Conn struct {
 	session *session.Session
 	handler Handler
 	state   connState
+	pipe    pipeline.Pipeline
 	dirty   bool // listed in the worker's dirty
 
 	parser     resp.Parser
@@ -46,17 +58,10 @@ type Conn struct {
 	stopped    bool // no more requests are run, and input is thrown away
 	hasWritten bool
 	inputEnded bool
-	hungUp     bool
-	gaveUp     bool // abandon has been called
-	// waiting is made when Waiting is first called.
-	waiting     context.Context
-	stopWaiting context.CancelFunc
-	// Later commands wait for blocker's answer, with awaitsCalls for every call under way, and with awaitsStreams for every streamed read.
-	blocker                    *Call
-	awaitsCalls, awaitsStreams bool
+	// waiting ends when the connection is given up, and untilHangUp when its client leaves.
+	waiting, untilHangUp lazyContext
 	// parked has the blocking commands that wait.
-	parked       map[*Call]*parkedCall
-	gaveUpParked bool
+	parked map[*Call]*parkedCall
 	// heardAt is receivedAt for other goroutines. It is kept only while calls are parked.
 	heardAt atomic.Int64
 	// removals counts the unanswered calls that have Removes set.
@@ -65,13 +70,12 @@ type Conn struct {
 	pushes *subscriber.Subscriber
 	// pushesHeldBehind is the latest command whose reply must leave before any message does.
 	pushesHeldBehind uint64
-	unpublished      []*publication
-	// announcers has the unanswered calls that publish: each PUBLISH, and each block with one.
-	announcers map[*Call]bool
 
-	commands uint64 // so far, which is the Number of the latest
-	order    order
-	deadline deadline
+	modeOnceTagged pipeline.Mode
+	// resent is the latest command, or MULTI, that NoteResend has announced.
+	resent uint64
+	// tickAt is when the pipeline's timer fires, and pushedBackAt when the next command began to wait for an overload. Each may be zero.
+	tickAt, pushedBackAt time.Duration
 	// sender is the client for which a gateway sends the present commands.
 	sender string
 	// blockStart is that of the latest MULTI.
@@ -81,13 +85,13 @@ type Conn struct {
 	// doubtWait is nil unless users that were in doubt have held up the present pipeline.
 	doubtWait *doubtWait
 
-	replies   callQueue     // in the order of sending
-	headSince time.Duration // when the first of them became first
-	backlog   backlog       // rendered, but refused by the socket
-	received  uint64
-	written   uint64 // the bytes that the socket has taken
-	started   startedCalls
-	link      *link // nil unless the client is Tallow's own
+	backlog            backlog // rendered, but refused by the socket
+	received, consumed uint64  // the bytes of input that have been read, and dispatched
+	lastRead           int     // the bytes that the latest read brought
+	// refusalsEnd is where the latest reply that holds back commands ends in the output.
+	refusalsEnd uint64
+	written     uint64 // the bytes that the socket has taken
+	link        *link  // nil unless the client is Tallow's own
 	// longReplies are those set aside, by tag. It is nil unless the client takes them in pieces.
 	longReplies       map[int64]*longReply
 	calls             int // not yet released
@@ -95,8 +99,7 @@ type Conn struct {
 	reads, writes     replyEstimate
 	unsentWatchErrors int
 	repliesInPieces   int // calls that have had Pieces, and are not yet released
-	// owesData says that the reply of a read of data may be among those unsent, and owesTaken one of data that a write has taken.
-	owesData, owesTaken bool
+	owed              owed
 
 	account      budget.Account
 	allowance    call.Allowance
@@ -104,8 +107,9 @@ type Conn struct {
 	sentLastAt   time.Duration
 	stallTimer   *time.Timer
 	place        place
-	spell        spell
-	unlucky      bool // its latest arrival is to be refused, if the worker is late
+	streak       streak
+	streamedAt   time.Duration // when a streamed reply last ended
+	unlucky      bool          // its latest arrival is to be refused, if the worker is late
 	opened       time.Duration
 	lastProgress time.Duration
 	lastOutput   time.Duration // the latest progress that was not input
@@ -124,6 +128,7 @@ func (w *worker) Open(socket transport.Socket, remote, local net.Addr) transport
 		opened:  w.now,
 	}
 	c.allowance.Budget, c.allowance.Limit = server.budget, int64(server.config.MaxPipelineBytes)
+	c.pipe.Init(owner{c}, server.config.PlainWriteTimeout)
 	c.session.Connection = c
 	c.handler = server.service.Open(c)
 	c.touch()
@@ -155,18 +160,15 @@ func (c *Conn) advance() {
 	if len(c.parked) > 0 {
 		c.reviewParked()
 	}
-	if len(c.unpublished) > 0 {
-		c.sendPublications()
+	if !c.backlog.empty() {
+		c.pipe.NoteProgress(c.worker.now)
 	}
-	c.noteCatchingUp()
-	holds, inLull := c.awaitLull()
-	holds = holds || c.holdsReplies() || c.awaitsGap()
+	holds := !c.pipe.BeforeSending(c.worker.now, c.heldBack) || c.holdsReplies() || c.awaitsGap()
 	if c.state < orphaned && !holds {
 		c.sendReplies()
-		if inLull {
-			c.endLull()
-		}
 	}
+	c.pipe.AfterSending()
+	c.followDrain()
 	if c.pushes != nil && c.state == serving {
 		c.sendPushes()
 	}
@@ -183,13 +185,13 @@ func (c *Conn) advance() {
 	if c.state < orphaned {
 		c.socket.Await(c.wantsInput() && !c.inputEnded && c.place.pace == watched, !c.backlog.empty() && !holds)
 		c.watchForStall()
-		c.watchDeadline()
 		c.lastActive = c.worker.now
 	}
-	if c.owesData && c.state < orphaned && c.calls == 0 && !c.congested() {
-		c.owesData, c.owesTaken = false, false
+	c.watchDeadlines()
+	if c.owed != owesNothing && c.state < orphaned && c.calls == 0 && !c.congested() {
+		c.owed = owesNothing
 	}
-	if c.heldBack && c.link != nil && c.started.first != nil {
+	if c.heldBack && c.link != nil && c.pipe.UnderWay() > 0 {
 		c.link.watch()
 	}
 	c.settleAccount()
@@ -200,8 +202,7 @@ func (c *Conn) advance() {
 func (c *Conn) sendReplies() {
 	// The socket is asked first, since input that follows the flush may be the client's answer to it.
 	caughtUp := c.session.Transaction.HasFailedWatch() && !c.midRequest() && c.socket.UnreadBytes() == 0
-	err := c.flush()
-	if err != nil {
+	if c.flush() != nil {
 		c.disconnect()
 		return
 	}

@@ -16,12 +16,12 @@ func (op *Call) count() {
 	}
 	switch {
 	case spec == nil:
-	case failed && (op.invalid || op.shared != nil || op.wasTurnedAway()):
+	case failed && (op.has(invalid) || op.shared != nil || op.wasTurnedAway()):
 		w.counters.NoteRejection(spec)
 	case spec.Is(command.Blocks) || spec == tallowSpec: // it waits by its client's choice
 		w.counters.NoteRun(spec, failed, op.Ran, 0)
 	default:
-		w.counters.NoteRun(spec, failed, op.Ran, w.now-op.dispatchedAt)
+		w.counters.NoteRun(spec, failed, op.Ran, w.now-op.DispatchedAt)
 	}
 }
 

@@ -19,15 +19,12 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		c.pushes.QueueForHub(args)
 		return true
 	}
-	if c.order.tagged && (c.declareOrder(args) || c.declareSender(args)) {
+	if c.Tagged() && (c.declareOrder(args) || c.declareSender(args)) {
 		return true
 	}
-	c.session.Transaction.NoteSent(c.commands+1, args)
+	c.session.Transaction.NoteSent(c.pipe.Count()+1, args)
 	if c.ahead.overflow != nil {
 		c.ahead.overflow.add(command.Lookup(args[0]), args)
-		return true
-	}
-	if c.shedWithoutCall(args) {
 		return true
 	}
 	parsed := &c.worker.parsed
@@ -52,7 +49,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 			err = c.authorize(parsed, err)
 		}
 	}
-	if parsed.Spec != nil && (c.waitsForEarlier(parsed, err) || c.waitsForMessages(parsed)) {
+	if parsed.Spec != nil && (c.waitsForEarlier(parsed, err) || c.pushesBack(parsed)) {
 		return false
 	}
 	if parsed.Spec != nil && parsed.Spec.Is(command.RunsScript) {
@@ -64,7 +61,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	}
 	c.worker.counters.Commands.Add(1)
 	op, transaction := c.newCall(), &c.session.Transaction
-	op.spec, op.hasID = parsed.Spec, parsed.RequestID != nil
+	op.spec = parsed.Spec
 	switch {
 	case !c.session.Authenticated():
 		c.answerStranger(op, parsed, args)
@@ -78,37 +75,28 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	case transaction.Queues(parsed.Spec):
 		c.queue(op, parsed)
 	case !parsed.Spec.Is(command.Local):
-		op.Takes, op.returnsData, op.isScript = parsed.Takes(), parsed.MayOutgrow(), parsed.IsWritingScript()
-		c.noteWrite(parsed.Writes() && !op.hasID, op.Takes && (!parsed.TakesAndUpdates() || c.MayPark(parsed)))
-		if op.Takes && parsed.IsRevocable() {
-			op.noteRemoval()
-			op.notePop(parsed)
-		}
-		op.increments = parsed.Spec.Is(command.IncrementsScore)
-		if parsed.Spec.Is(command.ReturnsRange) {
-			op.pageBytes = parsed.MostPageBytes()
-			op.noteFragile(parsed.Changes())
-		}
-		if parsed.ScriptMayPublish {
-			op.noteAnnouncer()
-		}
-		op.enterStage(parsed.Staging(), parsed.Key)
-		if op.takeTurn() {
+		if op.describe(parsed); op.takeTurn() {
 			c.handler.Run(op, parsed)
 		}
 	case parsed.Spec.Is(command.PubSub):
 		c.runPubSub(op, parsed)
 	case isPipelineDeclaration(args):
-		c.declarePipeline(op, args[2])
+		if err := c.declarePipeline(args); err != nil {
+			op.Refuse(err.Error())
+		} else {
+			op.Answer(resp.AppendOK(op.Reply.Body))
+		}
 	case !c.askSession(op, args):
 		c.runLocal(op, parsed, args)
 	}
-	c.endDeclaration()
+	c.endCommand()
 	return true
 }
 
 func (c *Conn) answerStranger(op *Call, parsed *command.Command, args [][]byte) {
-	op.invalid = parsed.Spec == nil || !parsed.Spec.Is(command.BeforeAuth)
+	if parsed.Spec == nil || !parsed.Spec.Is(command.BeforeAuth) {
+		op.notes |= invalid
+	}
 	if isWatch(parsed.Spec) {
 		op.Then = c.failWatch
 	}
@@ -118,38 +106,34 @@ func (c *Conn) answerStranger(op *Call, parsed *command.Command, args [][]byte) 
 // handleInvalid handles a command that Parse refused.
 func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, err error) {
 	if command.IsTooLong(err) {
-		op.noteOversizedWrite(parsed.Spec)
+		op.noteTooLarge(parsed.Spec, false)
 	} else if errors.Is(err, library.ErrShelfUnavailable) || errors.As(err, new(users.DoubtError)) {
-		op.barFollowers()
+		op.StopFollowers()
 	}
 	switch {
 	case parsed.Spec == nil && c.askSession(op, args): // it looks at unknown commands to spot HTTP
 	case errors.Is(err, command.ErrCrossSlot) && c.isSubscriber() && c.answerSubscriber(op, parsed):
 	case errors.Is(err, command.ErrCrossSlot) && c.addAcrossSlots(op, parsed):
 	case errors.Is(err, command.ErrCrossSlot) && !c.session.Transaction.Open() && c.runAcrossSlots(op, parsed):
-		c.noteWrite(parsed.Writes() && parsed.RequestID == nil, parsed.IsRevocable() && !parsed.NamesTake)
 	default:
 		c.refuseCommand(op, parsed.Spec, err)
 		c.session.NoteRefusal(parsed.Spec, args)
 	}
 }
 
-// barFollowers is for a command that is about to be refused unstarted, and will be sent again. Nothing may pass it.
-func (op *Call) barFollowers() {
-	op.Write, op.spans = true, true // it was never counted as a spanning read
-	op.conn.noteDropped()
-}
-
 func (c *Conn) runAcrossSlots(op *Call, parsed *command.Command) bool {
-	if parsed.IsRevocable() && !parsed.NamesTake {
-		op.noteRemoval()
+	if !c.handler.RunsAcrossSlots(parsed.Spec) {
+		return false
 	}
-	return c.handler.RunAcrossSlots(op, parsed)
+	if op.describe(parsed); op.takeTurn() {
+		c.handler.RunAcrossSlots(op, parsed)
+	}
+	return true
 }
 
 // refuseCommand answers a command that will not be run or queued. Spec is nil if the command is unknown.
 func (c *Conn) refuseCommand(op *Call, spec *command.Spec, err error) {
-	op.invalid = true
+	op.notes |= invalid
 	transaction := &c.session.Transaction
 	if isWatch(spec) && !transaction.Open() {
 		op.Then = c.failWatch

@@ -46,11 +46,11 @@ func (c *Conn) awaitSureUsers(parsed *command.Command, err error) (ready bool, r
 func (c *Conn) waitForUsers(current *users.Snapshot, parsed *command.Command) bool {
 	wait := c.doubtWait
 	if !c.waitsInDoubt() {
-		wait = &doubtWait{reason: current.Doubt, command: c.commands + 1, began: c.worker.now}
+		wait = &doubtWait{reason: current.Doubt, command: c.pipe.Count() + 1, began: c.worker.now}
 	}
 	config := &c.worker.server.config
-	since, limit := c.sentAt(), config.RequestTimeout
-	if c.deadline.hasPlainWrite || c.isPlainWrite(parsed) {
+	since, limit := c.pipe.SentAt(), config.RequestTimeout
+	if c.pipe.HasPlainWrite() || c.isPlainWrite(parsed) {
 		limit = config.PlainWriteTimeout
 	} else if c.MayPark(parsed) && !c.worker.server.draining.Load() {
 		timeout, _ := parsed.Timeout() // a bad one is refused either way
@@ -58,8 +58,11 @@ func (c *Conn) waitForUsers(current *users.Snapshot, parsed *command.Command) bo
 	} else if slices.Contains(subscribeSpecs, parsed.Spec) && c.sitsOutOutages() {
 		since = c.worker.now
 	}
-	patience := limit - (c.worker.now - since)
-	if patience <= 0 {
+	patience, left := limit-(c.worker.now-since), c.UntilHangUp().Done()
+	if !c.MayPark(parsed) && !slices.Contains(subscribeSpecs, parsed.Spec) {
+		left = nil
+	}
+	if patience <= 0 || left != nil && c.HasLeft() {
 		return false
 	}
 	c.doubtWait = wait
@@ -70,6 +73,7 @@ func (c *Conn) waitForUsers(current *users.Snapshot, parsed *command.Command) bo
 		select {
 		case <-current.Replaced():
 		case <-ctx.Done():
+		case <-left:
 		case <-time.After(min(patience, config.RequestTimeout)): // the server may be stopping by then
 		}
 		return nil, nil
@@ -78,11 +82,11 @@ func (c *Conn) waitForUsers(current *users.Snapshot, parsed *command.Command) bo
 }
 
 // waitsInDoubt reports whether the next command has been held back by a doubt.
-func (c *Conn) waitsInDoubt() bool { return c.doubtWait != nil && c.doubtWait.command > c.commands }
+func (c *Conn) waitsInDoubt() bool { return c.doubtWait != nil && c.doubtWait.command > c.pipe.Count() }
 
 // TimeInDoubt returns how long the command being run has waited for the users.
 func (c *Conn) TimeInDoubt() time.Duration {
-	if wait := c.doubtWait; wait != nil && wait.command == c.commands {
+	if wait := c.doubtWait; wait != nil && wait.command == c.pipe.Count() {
 		return wait.ended - wait.began
 	}
 	return 0
@@ -100,7 +104,7 @@ func (c *Conn) isPlainWrite(parsed *command.Command) bool {
 func (c *Conn) refusalOfLateWrite(parsed *command.Command) error {
 	switch wait := c.doubtWait; {
 	case wait == nil, c.waitsInDoubt() && !c.isPlainWrite(parsed):
-	case wait.ended-max(wait.began, c.sentAt()) < c.worker.server.config.PlainWriteTimeout:
+	case wait.ended-max(wait.began, c.pipe.SentAt()) < c.worker.server.config.PlainWriteTimeout:
 		c.doubtWait = nil
 	case c.isPlainWrite(parsed):
 		return wait.reason

@@ -2,14 +2,9 @@ package conn
 
 import (
 	"context"
-	"time"
 )
 
 // This file ends connections.
-
-// shortestWait tells two kinds of client apart. One that hangs up after waiting this long for a
-// reply has given up, and may send its writes again. One that hangs up sooner never meant to wait.
-const shortestWait = 100 * time.Millisecond
 
 // fail ends the connection with an error, after the replies that it still owes.
 func (c *Conn) fail(message string) {
@@ -23,77 +18,70 @@ func (c *Conn) stopReading() {
 	c.touch()
 }
 
-// A hangUp is what a transport knows of when a client ended its connection. Zero means just now, and no more.
-type hangUp struct {
-	ago time.Duration
-	// intoTurn is how long after the worker's time that was measured. A process can be kept from running in between.
-	intoTurn time.Duration
-	silence  time.Duration // between the client's last bytes and the end
-}
-
-func (c *Conn) hungUpAt(end hangUp) time.Duration { return c.worker.now + end.intoTurn - end.ago }
-
-// noteHangUp drops the connection's waiting requests if its client has given up on them.
-func (c *Conn) noteHangUp(end hangUp) {
-	if c.hungUp || c.state == closed {
+// noteHangUp is told that the client has closed its side. The pipeline decides what still runs.
+func (c *Conn) noteHangUp() {
+	if c.HasLeft() {
 		return
 	}
-	c.hungUp = true
-	c.touch()
-	// Tallow's own client closes a connection only when it wants nothing more of it.
-	// A late worker can't tell how long the client has waited in its socket.
-	if c.order.tagged || c.worker.strain.isLate() || c.waitBefore(end) >= shortestWait {
+	c.pipe.HangUp(c.worker.now)
+	c.untilHangUp.cancel()
+	if c.Tagged() { // Tallow's own client closes a connection only when it wants nothing more of it
 		c.abandon()
 	}
 	c.place.pace = watched
+	c.touch()
 }
 
-// waitBefore returns how long the client had waited for its next reply when it hung up.
-func (c *Conn) waitBefore(end hangUp) time.Duration {
-	switch head := c.replies.head; {
-	case head != nil && (!head.answered || c.place.pace == resting):
-		return c.hungUpAt(end) - c.headSince
-	case c.waitsInDoubt():
-		return c.hungUpAt(end) - c.doubtWait.began
-	case head == nil && c.blocker != nil: // the next command waits to be started, as for its script
-		return c.hungUpAt(end) - c.blocker.dispatchedAt
-	case head == nil && !c.heldBack:
-		return end.silence // any request that it waited for is still unread
-	}
-	return 0
+// HasLeft reports whether the client has hung up, or its connection has ended.
+func (c *Conn) HasLeft() bool { return c.pipe.HasLeft() }
+
+// A lazyContext is made when it is first needed. The zero value has not ended.
+type lazyContext struct {
+	ctx   context.Context
+	stop  context.CancelFunc
+	ended bool
 }
 
-// Waiting returns a context that ends when the client gives up on its calls. Those that
-// have not begun to take effect then should not, but all must still return.
-func (c *Conn) Waiting() context.Context {
-	if c.waiting == nil {
-		c.waiting, c.stopWaiting = context.WithCancel(context.Background())
+func (l *lazyContext) get() context.Context {
+	if l.ctx == nil {
+		if l.ctx, l.stop = context.WithCancel(context.Background()); l.ended {
+			l.stop()
+		}
 	}
-	return c.waiting
+	return l.ctx
 }
+
+func (l *lazyContext) cancel() {
+	if l.ended = true; l.stop != nil {
+		l.stop()
+	}
+}
+
+// Waiting returns a context that ends when the command being dispatched must not take effect any more, if it has not
+// begun to. The command must still return. A [Forwarder] is told instead of one that has been admitted to a partition.
+func (c *Conn) Waiting() context.Context { return c.waiting.get() }
+
+// UntilHangUp returns a context for a command that waits without end. It ends when the client leaves.
+func (c *Conn) UntilHangUp() context.Context { return c.untilHangUp.get() }
 
 // abandon keeps every request that has not begun to take effect from doing so.
 func (c *Conn) abandon() {
-	c.gaveUp = true
 	c.stopReading()
-	for op := c.started.first; op != nil; op = op.nextStarted {
-		op.Abandoned.Store(true)
-	}
-	if c.waiting != nil {
-		c.stopWaiting()
-	}
+	c.pipe.DropAll()
+	c.waiting.cancel()
+	c.untilHangUp.cancel()
 }
 
 // endInput notes that the client will send no more. It may still read its replies.
 func (c *Conn) endInput() {
-	c.noteHangUp(hangUp{})
+	c.noteHangUp()
 	c.inputEnded = true
 	c.touch()
 }
 
 // disconnect notes that the socket has failed. As in Redis, requests that have been read still run.
 func (c *Conn) disconnect() {
-	c.noteHangUp(hangUp{})
+	c.noteHangUp()
 	if c.state < orphaned {
 		c.closeSocket()
 		c.state, c.ahead.input = orphaned, backlog{} // like what lay in the socket
@@ -152,8 +140,8 @@ func (c *Conn) closeSocket() {
 	}
 	c.backlog = backlog{}
 	c.dropLongReplies()
-	for op := c.replies.pop(); op != nil; op = c.replies.pop() {
-		if op.sendable() {
+	for queued := range c.pipe.Disconnect() {
+		if op := callOf(&queued.Request); op.sendable() {
 			op.Release()
 		}
 	}

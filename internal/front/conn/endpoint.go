@@ -15,10 +15,7 @@ func (e endpoint) Disconnect()         { e.conn.disconnect() }
 func (e endpoint) Evict(reason string) { e.conn.evict(reason) }
 func (e endpoint) Abort()              { e.conn.abort() }
 
-func (e endpoint) HangUp(end transport.HangUp) {
-	w := e.conn.worker
-	e.conn.noteHangUp(hangUp{ago: end.Ago, intoTurn: w.server.clock() - w.now, silence: end.Silence})
-}
+func (e endpoint) HangUp(transport.HangUp) { e.conn.noteHangUp() }
 
 func (e endpoint) Writable(progress bool) {
 	if progress {
@@ -30,7 +27,7 @@ func (e endpoint) Writable(progress bool) {
 func (e endpoint) SafeUntil() time.Duration {
 	c, config := e.conn, &e.conn.worker.server.config
 	switch {
-	case c.commands == 0 || !c.session.Authenticated():
+	case c.pipe.Count() == 0 || !c.session.Authenticated():
 		return c.opened + min(briefStall, config.IdleGrace)
 	case c.dirty || c.calls > 0 || c.isSubscriber() || c.congested() || c.socket.UnreadBytes() > 0:
 		return c.worker.now + config.IdleGrace

@@ -1,24 +1,20 @@
 package conn
 
 import (
-	"cmp"
-	"slices"
-
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-// Deep in a pipeline, calls that take data no longer wait for each range before them (fragile.go). If such a range turns
+// Deep in a pipeline, calls that take data no longer wait for each range before them. If such a range turns
 // out long, and a call that takes data has passed it, its reply must not break off. So that is gathered before any of
 // it is sent, and the read is refused if it breaks off or finds no memory. The connection and the later replies survive.
 
 const errBrokeOff command.Error = "TRYAGAIN the long reply of this read broke off before any of it was sent"
 
-// secureReply is called for the next reply until it returns true, if that is long and was not waited for.
+// secureReply is called for the next reply until it returns true, if that is long.
 func (op *Call) secureReply() (maySend bool) {
 	if op.gathered == nil {
-		if !op.hasMore() || op.holdUpTakers() {
-			op.unawaited = false
+		if op.conn.pipe.SecureRange(&op.Command) {
 			return true
 		}
 		op.gathered = &gathered{op: op}
@@ -38,42 +34,17 @@ func (op *Call) secureReply() (maySend bool) {
 		op.pulling = true
 		op.Pull(op.pulled)
 	default:
-		op.pieces, op.gathered, op.unawaited, op.rendered = op.gathered, nil, false, true
+		op.pieces, op.gathered, op.rendered = op.gathered, nil, true
 		return true
 	}
 	return false
 }
 
-// holdUpTakers has the later calls that take data wait for this one after all. It reports false if one has passed already.
-func (op *Call) holdUpTakers() bool {
-	o := &op.conn.order
-	var waiting []taker
-	for partition, g := range o.gates {
-		for _, later := range g.waiting {
-			if later.Takes {
-				waiting = append(waiting, taker{later.Number, partition})
-			}
-		}
-	}
-	all := 0
-	for later := op.nextReply; later != nil; later = later.nextReply {
-		if later.Takes {
-			all++
-		}
-	}
-	if all > len(waiting) {
-		return false
-	}
-	slices.SortFunc(waiting, func(a, b taker) int { return cmp.Compare(a.number, b.number) })
-	op.fragile, o.fragile.numbers, o.fragile.takers = true, slices.Insert(o.fragile.numbers, 0, op.Number), waiting
-	return true
-}
-
 func (op *Call) refuseGathered(reason command.Error) {
 	op.hold(-op.gathered.pieces.bytes)
-	op.gathered, op.unawaited = nil, false
+	op.gathered = nil
 	op.refuseReply(reason)
-	op.noteWithheld()
+	op.StopFollowers()
 	op.conn.touch()
 }
 

@@ -44,10 +44,29 @@ type Handler interface {
 	MustWait(parsed *command.Command) bool
 	// Run starts a command.
 	Run(op *Call, parsed *command.Command)
-	// RunAcrossSlots starts a command whose keys do not share a slot, or reports that it cannot.
-	RunAcrossSlots(op *Call, parsed *command.Command) bool
+	// IsFull reports whether an overload leaves no room for a request with a key.
+	IsFull(key []byte) bool
+	// RunsAcrossSlots reports whether the keys of a command need not share a slot, and RunAcrossSlots starts such a command.
+	RunsAcrossSlots(spec *command.Spec) bool
+	RunAcrossSlots(op *Call, parsed *command.Command)
 	// CheckQueued returns the error, if any, that keeps a command out of a MULTI block.
-	CheckQueued(parsed *command.Command) error
+	CheckQueued(op *Call, parsed *command.Command) error
 	// RunBlock starts a MULTI block.
 	RunBlock(op *Call, block *command.Block)
+}
+
+// A Forwarder is a Handler whose calls are run by something that does not look at their Request.
+type Forwarder interface {
+	// Expire and Cancel are those of [pipeline.Owner].
+	Expire(op *Call) bool
+	Cancel(op *Call)
+	// Urge is told, once, of a write whose reply must be sent before some that come in pieces. Those hold
+	// memory in another process until their turn comes, so the write can't wait for that memory.
+	Urge(op *Call)
+}
+
+// A Router is a Handler that redirects clients.
+type Router interface {
+	// IsElsewhere reports whether any command to a partition would be redirected now.
+	IsElsewhere(partition clustermap.PartitionID) bool
 }

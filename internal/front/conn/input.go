@@ -17,19 +17,17 @@ func (c *Conn) receive(data []byte) {
 	}
 	c.worker.counters.BytesIn.Add(uint64(len(data)))
 	c.touch()
-	c.received += uint64(len(data))
+	c.received, c.lastRead = c.received+uint64(len(data)), len(data)
 	c.receivedAt, c.unlucky = c.worker.now, c.worker.strain.draw()
 	if len(c.parked) > 0 {
 		c.heardAt.Store(int64(c.receivedAt))
 	}
+	c.pipe.Arrive(c.worker.now, c.earliestArrival(), c.midRequest())
 	switch {
 	case c.heldBack && c.keepAhead(data):
 	case len(c.input) > 0:
 		c.runBehindBuffered(data)
 	default:
-		if !c.skipper.Active() {
-			c.noteArrival()
-		}
 		if rest := c.run(data); len(rest) > 0 {
 			c.input = bytes.Clone(rest)
 		}
@@ -103,7 +101,7 @@ func (c *Conn) run(data []byte) (rest []byte) {
 			return data
 		}
 		data = data[size:]
-		c.order.noteConsumed(size)
+		c.consumed += uint64(size)
 	}
 	return nil
 }
@@ -114,7 +112,7 @@ func (c *Conn) runFirst(data []byte) (size int, err error) {
 	if c.skipper.Active() {
 		return c.skipper.Skip(data)
 	}
-	if c.paused() {
+	if c.pipe.Consume(c.consumed); c.paused() {
 		c.heldBack = true
 		return 0, nil
 	}
@@ -141,21 +139,18 @@ func (c *Conn) skipRequest(data []byte, reason command.Error) {
 	}
 	c.parser, c.skipper = resp.Parser{}, skipper
 	spec := command.Lookup(resp.RequestName(data))
-	c.session.Transaction.NoteSent(c.commands+1, nil)
+	c.session.Transaction.NoteSent(c.pipe.Count()+1, nil)
 	if c.ahead.overflow != nil {
 		c.ahead.overflow.add(spec, nil)
 		return
 	}
 	op := c.newCall()
-	switch returnsData := spec != nil && spec.MayReturnData(); {
-	case c.session.Transaction.Open():
+	returnsData, inBlock := spec != nil && spec.MayReturnData(), c.session.Transaction.Open()
+	if inBlock {
 		c.blockStart.note(returnsData, true)
-	case returnsData:
-		op.noteWithheld()
 	}
-	op.noteOversizedWrite(spec)
+	op.noteTooLarge(spec, returnsData && !inBlock || c.Tagged())
 	c.refuseCommand(op, spec, reason)
 	c.session.NoteRefusal(spec, nil)
-	c.noteDropped()
-	c.endDeclaration()
+	c.endCommand()
 }

@@ -52,12 +52,15 @@ func (l *link) watch() {
 func (l *link) review() {
 	c := l.conn
 	l.watched.Store(false)
-	if c.started.first == nil {
+	if c.pipe.UnderWay() == 0 {
 		return
 	}
-	for op := c.started.first; op != nil && c.heldBack; op = op.nextStarted {
-		if !op.stuck && c.worker.now-op.startedAt >= call.StuckAfter {
-			op.stuck = true
+	for started := range c.pipe.Started() {
+		if !c.heldBack {
+			break
+		}
+		if op := callOf(&started.Request); !op.has(stuck) && c.worker.now-op.startedAt >= call.StuckAfter && op.publication == nil {
+			op.notes |= stuck
 			l.countStuck(op, 1)
 		}
 	}
@@ -77,8 +80,8 @@ func (l *link) countStuck(op *Call, change int) {
 
 // endStuck is told of each call that returns.
 func (op *Call) endStuck() {
-	if op.stuck {
-		op.stuck = false
+	if op.has(stuck) {
+		op.notes &^= stuck
 		op.conn.link.countStuck(op, -1)
 	}
 }
@@ -86,8 +89,8 @@ func (op *Call) endStuck() {
 // fitsLink reports whether a command may go on to its Partition, and else refuses it. Once the budget is spent,
 // a full link takes none at all, or each partition in turn could add stuck calls.
 func (op *Call) fitsLink() bool {
-	c, l, isPart := op.conn, op.conn.link, op.Number == 0
-	if l == nil || l.stuckIn == nil || isPart {
+	c, l := op.conn, op.conn.link
+	if l == nil || l.stuckIn == nil || op.IsPart() {
 		return true
 	}
 	if op.Follows(l.refused[op.Partition]) {

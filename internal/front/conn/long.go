@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/buffers"
+	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -50,12 +51,12 @@ func (c *Conn) SendLongRepliesInPieces() {
 // isLong reports whether the call's reply is one to set aside.
 func (op *Call) isLong() bool {
 	long := op.Reply.More != nil || op.Write && len(op.Reply.Body) >= longWriteReplyBytes
-	return long && op.tag != untagged && op.conn.longReplies != nil
+	return long && op.Tag != pipeline.Untagged && op.conn.longReplies != nil
 }
 
 // setAside moves the call's reply to a part of its own, and leaves the announcement in its place.
 func (op *Call) setAside() {
-	c, tag, size := op.conn, op.tag, op.Reply.Bytes()+idleStreamBytes
+	c, tag, size := op.conn, op.Tag, op.Reply.Bytes()+idleStreamBytes
 	stopping := op.InRuns && c.worker.server.draining.Load() // the stop waits for the reads that are set aside
 	lacksMemory := !c.worker.server.budget.Fits(size) || c.IsOverrun()
 	if !op.Write && (stopping || lacksMemory || len(c.longReplies) >= maxLongReplies) {
@@ -150,7 +151,7 @@ func (long *longReply) passPiece(ask *Call) {
 	if long.unsent.Done() {
 		long.unsent, op.Reply.Body = resp.Cutter{}, buffers.Recycle(op.Reply.Body, maxPooledBytes)
 	}
-	long.askedAt, ask.isPiece = ask.conn.worker.now, true
+	long.askedAt, ask.notes = ask.conn.worker.now, ask.notes|isPiece
 	ask.Answer(resp.AppendBulk(buffers.Grow(ask.Reply.Body, len(wire)+size/16), wire))
 	buffers.Recycle(piece, 0)
 	buffers.Recycle(wire, 0)
@@ -192,15 +193,12 @@ func (op *Call) FinishInPieces(pieces Pieces) {
 	op.Finish(op.Reply.Body[:0])
 }
 
-// An Urger is a Handler that finishes calls in pieces. Those hold memory in another process until their turn comes.
-type Urger interface {
-	// Urge is told, once, of a write whose reply must be sent before theirs, and so can't wait for that memory.
-	Urge(op *Call)
-}
-
 func (c *Conn) urgeFirst() {
-	if first := c.replies.head; c.repliesInPieces > 0 && first != nil && first.Write && !first.answered && !first.Urgent.Swap(true) {
-		if handler, canUrge := c.handler.(Urger); canUrge {
+	if c.repliesInPieces == 0 {
+		return
+	}
+	if first := c.nextReply(); first != nil && first.Write && !first.HasReply() && !first.Urgent.Swap(true) {
+		if handler, canUrge := c.handler.(Forwarder); canUrge {
 			handler.Urge(first)
 		}
 	}

@@ -3,281 +3,365 @@ package conn
 import (
 	"errors"
 	"strconv"
+	"time"
 
+	"lanternfall.example/tallow/internal/front/pipeline"
+	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-// order gives each request its tag and its [call.Turn], by which a refusal in a partition refuses the requests
-// behind it there. It does the same for the refusals that no partition hears of.
-type order struct {
-	tagged     bool
-	inRuns     bool
-	concurrent bool
-	nextTag    int64
-	// since is the oldest command that the next may not overtake, or zero for none.
-	since    uint64
-	declared declaredPipeline
-	refusals call.Refusals
-	// opening is the latest command that came while a plain client was owed no reply, until it has its own.
-	opening uint64
-	// resent is the latest command, or MULTI, that NoteResend has announced.
-	resent uint64
-	// barrier is the latest command whose refusal covers all partitions, and refused the latest with any but a redirect.
-	barrier, refused uint64
-	// redirect is that of the latest write to get one.
-	redirect redirect
-	// dropped is the latest command of a tagged connection that was too large to take, or an EXEC that aborted. Its partition is not known.
-	dropped uint64
-	// spanningReads counts the unanswered reads of several partitions.
-	spanningReads int
-	// streams counts the calls that hold their gates while their replies are sent.
-	streams   int
-	fragile   fragileReads
-	stages    stages
-	gates     map[clustermap.PartitionID]gate
-	manyGates bool
-	lull      lull
-	stale     staleInput
-	// takesInLine are the provisional takes that wait for calls to other partitions, oldest first.
-	takesInLine []*Call
-}
+// This file joins a connection to its pipeline: it describes commands to that, and carries out its decisions.
 
 // TagReplies numbers the later commands from 0, and sends each reply behind its number as soon as it is ready.
 func (c *Conn) TagReplies() {
-	c.order.tagged = true
 	c.session.Share()
+	c.pipe.SetMode(max(c.modeOnceTagged, pipeline.Tagged))
 }
 
-// TakeRuns says that the client sends its commands as [call.Turn.InRuns] describes, once they are tagged.
-func (c *Conn) TakeRuns() {
-	c.order.inRuns = true
-	c.becomeLink()
+// TakeRuns says that the client sends its commands in runs once they are tagged, and whether those are concurrent. See [pipeline.Mode].
+func (c *Conn) TakeRuns(concurrent bool) {
+	if c.becomeLink(); concurrent {
+		c.modeOnceTagged = pipeline.ConcurrentRuns
+	}
+	if c.modeOnceTagged = max(c.modeOnceTagged, pipeline.Runs); c.Tagged() {
+		c.TagReplies()
+	}
 }
 
-// TakeConcurrent says that the commands of different runs are [call.Turn.Concurrent].
-func (c *Conn) TakeConcurrent() { c.order.concurrent = true }
+// Tagged reports whether replies may leave out of order.
+func (c *Conn) Tagged() bool { return c.pipe.Mode() != pipeline.Ordered }
+
+// ServeAsOneServer is [pipeline.Pipeline.ServeAsOneServer].
+func (c *Conn) ServeAsOneServer() { c.pipe.ServeAsOneServer() }
 
 // NoteResend says that the next command or block is [command.Call.Resent].
-func (c *Conn) NoteResend() { c.order.resent = c.commands + 1 }
+func (c *Conn) NoteResend() { c.resent = c.pipe.Count() + 1 }
 
-// Tagged reports whether TagReplies has been called.
-func (c *Conn) Tagged() bool { return c.order.tagged }
-
-// Turn returns the Turn of the command being dispatched.
-func (c *Conn) Turn() call.Turn {
-	o := &c.order
-	turn := call.Turn{Refusals: &o.refusals, Number: c.commands, Since: o.since, Declared: o.tagged, InRuns: o.tagged && o.inRuns}
-	turn.Concurrent = turn.InRuns && o.concurrent
-	if turn.Since == 0 {
-		turn.Since = turn.Number
+// writeTraits returns those of a command or block by whether it writes, has a request ID, and does more than take data.
+func writeTraits(writes, hasID, updates bool) pipeline.Traits {
+	switch {
+	case !writes:
+		return 0
+	case hasID:
+		return pipeline.WriteWithID
+	case updates:
+		return pipeline.PlainWrite | pipeline.PlainUpdate
 	}
-	if o.declared.has(turn.Number) {
-		turn.Since = min(turn.Since, o.declared.first)
-	}
-	return turn
+	return pipeline.PlainWrite
 }
 
-// noteArrival is called when bytes arrive and none wait before them. A plain client can't say what it has
-// read, but it has read no reply that is still here. That holds for all input until the node catches up again.
-func (c *Conn) noteArrival() {
-	o := &c.order
-	if o.tagged {
-		return
+// traitIf returns a trait if a condition holds.
+func traitIf(holds bool, trait pipeline.Traits) pipeline.Traits {
+	if holds {
+		return trait
 	}
-	c.endUndeliveredLull()
-	if c.calls == 0 {
-		o.fragile.chained = 0
-	}
-	o.setSince(c.oldestUnsent())
-	if c.replies.head == nil {
-		o.opening = c.commands + 1
-		c.beginPipeline()
-	}
-	if o.lull.first == 0 && c.calls == 0 && !o.declared.has(c.commands+1) {
-		o.refusals = call.Refusals{} // nothing can follow them any more
-	}
+	return 0
 }
 
-// oldestUnsent returns the number of the oldest command whose reply has not left, which may be the next.
-func (c *Conn) oldestUnsent() uint64 {
-	if oldest := c.replies.head; oldest != nil {
-		return oldest.Number
+// describe tells the pipeline of a command that is to run by itself.
+func (op *Call) describe(parsed *command.Command) {
+	c, spec, hasID := op.conn, parsed.Spec, parsed.RequestID != nil
+	op.Takes = parsed.Takes()
+	blocks := c.MayPark(parsed)
+	traits := writeTraits(parsed.Writes(), hasID, !op.Takes || parsed.TakesAndUpdates() && !blocks) |
+		traitIf(parsed.MayOutgrow(), pipeline.ReturnsData) | traitIf(parsed.IsWritingScript(), pipeline.Script) |
+		traitIf(spec.Is(command.IncrementsScore), pipeline.Increment) | traitIf(spec.Is(command.ReturnsRange), pipeline.Range) |
+		traitIf(parsed.ScriptMayPublish, pipeline.Publisher) | traitIf(blocks, pipeline.Blocking)
+	c.pipe.Describe(&op.Command, traits, parsed.Staging(), parsed.Key)
+	if spec.Is(command.ReturnsRange) {
+		op.pageBytes = parsed.MostPageBytes()
 	}
-	return c.commands + 1
-}
-
-// setSince keeps later commands behind the refusals of a lull.
-func (o *order) setSince(number uint64) {
-	o.since = number
-	if o.lull.first != 0 {
-		o.since = min(number, o.lull.first)
+	if op.Takes && parsed.IsRevocable() && (!parsed.NamesTake || !parsed.SpansSlots()) {
+		op.noteRemoval()
+		op.notePop(parsed)
 	}
 }
 
-// waitsForEarlier reports whether a command can't start yet, and if so pauses the connection.
+// describeBlock is describe for a block.
+func (op *Call) describeBlock(block *command.Block) {
+	op.Takes = block.Takes()
+	key, _ := block.Key()
+	publishes, _ := block.Publishes()
+	traits := writeTraits(block.Writes(), block.HasRequestID(), !op.Takes || block.Updates()) |
+		traitIf(block.MayOutgrow(), pipeline.ReturnsData) | traitIf(block.MayBreakOff(), pipeline.Range) | traitIf(publishes, pipeline.Publisher)
+	op.conn.pipe.Describe(&op.Command, traits, block.Staging(), key)
+	if block.IsRevocable() {
+		op.noteRemoval()
+	}
+}
+
+// waitsForEarlier reports whether a command can't be dispatched yet, and if so pauses the connection.
 func (c *Conn) waitsForEarlier(parsed *command.Command, invalid error) bool {
-	if parsed.Spec.Is(command.RunsBlock) && c.session.Transaction.SpansSlots() {
-		c.awaitsCalls, c.awaitsStreams = c.started.first != nil, c.order.streams > 0
-		return c.awaitsCalls || c.awaitsStreams
+	p := &c.pipe
+	if p.UnderWay() == 0 && !p.HasStreams() {
+		return p.Await(0)
 	}
-	crossesSlots := invalid != nil && errors.Is(invalid, command.ErrCrossSlot)
-	c.awaitsCalls = c.started.first != nil && c.mustWait(parsed, crossesSlots)
-	c.awaitsStreams = c.order.streams > 0 && parsed.Writes() && (crossesSlots || parsed.Spec.Is(command.PerPartition) || c.order.spanningReads > 0)
-	return c.awaitsCalls || c.awaitsStreams
-}
-
-// mustWait reports whether a command may start only once all earlier calls have returned.
-// One that spans partitions passes no gate, and no partition hears of its refusal.
-func (c *Conn) mustWait(parsed *command.Command, crossesSlots bool) bool {
+	spans := invalid != nil && errors.Is(invalid, command.ErrCrossSlot)
+	hold := p.HoldFor(parsed.Writes(), spans, parsed.Spec.Is(command.PerPartition) || spans && parsed.Spec.Merge == command.NoMerge)
 	switch {
-	case parsed.Spec.Is(command.PerPartition), crossesSlots && (c.writes.count > 0 || parsed.Spec.Merge == command.NoMerge):
-		return true
-	case parsed.Writes() && (crossesSlots || c.order.spanningReads > 0):
-		return true
+	case parsed.Spec.Is(command.RunsBlock) && c.session.Transaction.SpansSlots():
+		hold = pipeline.ForReturns | pipeline.ForStreams
+	case c.MayPark(parsed) || c.concernsSlowLog(parsed.Spec) || c.handler.MustWait(parsed):
+		hold |= pipeline.ForReturns
 	}
-	return c.MayPark(parsed) || c.concernsSlowLog(parsed.Spec) || c.handler.MustWait(parsed)
+	return p.Await(hold) || p.HasPublishers() && c.waitsForMessages(parsed)
 }
 
-// takeTurn refuses the call of the command being dispatched if that follows a barrier. It reports whether the call may go on.
-func (op *Call) takeTurn() bool { return op.refuseBehind(op.conn.order.barrier) }
-
-func (op *Call) refuseBehind(number uint64) (mayGoOn bool) {
-	if turn := op.conn.Turn(); turn.Follows(number) && !turn.InRuns || turn.Follows(op.conn.order.dropped) {
-		op.Refuse(command.ErrOutOfTurn.Error())
-		return false
-	}
-	return true
+// Admit points the call of the command being dispatched at a slot's partition. It returns NotRefused if the call may go on,
+// and has otherwise refused it: for an earlier command's sake, or because its client has left.
+func (op *Call) Admit(slot clustermap.Slot, partition clustermap.PartitionID) command.Refusal {
+	op.Slot, op.Partition = slot, partition
+	return op.obey(op.conn.pipe.Admit(&op.Command))
 }
 
-// Span says that the command being dispatched concerns several partitions, or one that is not known. It follows
-// every refusal, and its own covers all partitions. Span reports whether it may go on, and else has refused it.
+// Span is Admit for a command that concerns several partitions, or one that is not known. It reports whether the call may go on.
 func (op *Call) Span(write bool) bool {
-	op.Write, op.spans = write, true
-	if write {
-		op.HoldBackLaterCommands()
-		op.enterStageOfSpan()
-	} else {
-		op.conn.order.spanningReads++
-	}
-	return op.refuseBehind(max(op.conn.order.refused, op.conn.order.barrier))
+	op.Write = write
+	return op.obey(op.conn.pipe.AdmitSpan(&op.Command)) == command.NotRefused
 }
 
-// NoteShed must be told of a call that is about to be shed, unless that is only for following another.
-func (op *Call) NoteShed() { op.noteRefusal() }
-
-func (op *Call) noteRefusal() {
-	o := &op.conn.order
-	o.refused = max(o.refused, op.Number)
-	if !o.tagged {
-		op.conn.beginLull(op.Number, lullTime)
-	}
+// takeTurn reports whether the call may go on to its handler.
+func (op *Call) takeTurn() bool {
+	return op.obey(op.conn.pipe.TakeTurn(&op.Command)) == command.NotRefused
 }
 
-// settleOrder applies a command's final answer to the commands behind it.
-func (op *Call) settleOrder() {
-	if op.isError() && !op.InRuns {
-		op.noteError(op.refusal())
-	}
-	if op.holdsGate && op.hasMore() {
-		op.streams = true
-		op.conn.order.streams++
-		return
-	}
-	op.releaseOrder()
-}
-
-// wasToReturnData reports whether the call's client is left without data if that is withheld.
-func (op *Call) wasToReturnData() bool {
-	startedAsRead := !op.Write && (op.Outcome != 0 || op.spans)
-	return op.returnsData || op.Takes || startedAsRead
-}
-
-func (op *Call) noteError(refusal command.Refusal) {
-	o := &op.conn.order
-	coversAll := op.spans
-	switch {
-	case refusal == command.OutOfTurn:
-		// Were this to count as a refusal of its own, a client that never pauses would be refused for good.
-		coversAll = coversAll || o.tagged && op.Outcome != call.OutOfTurn
-	case refusal == command.Overloaded && op.Outcome == 0: // NoteShed has been told, unless it only follows another
-	case refusal.InvitesRetry() || refusal == command.InDoubt:
-		op.noteRefusal()
-		// Or else those that have waited for it would wait as long again.
-		coversAll = op.noteTimeout() || coversAll || op.holdsOtherPartitions()
-	case refusal == command.Withheld && op.wasToReturnData():
-		op.noteRefusal()
-		coversAll = coversAll || op.returnsData // the others are refused before they start, and their partition knows
-	case refusal == command.Redirected && !o.tagged:
-		op.conn.beginLull(op.Number, 0)
-		if op.Write || op.conn.session.Transaction.Open() {
-			op.noteRedirectedWrite()
+// obey gives a call its refusal, if it has one.
+func (op *Call) obey(refusal pipeline.Refusal) command.Refusal {
+	switch c := op.conn; refusal.Kind {
+	case command.NotRefused:
+	case command.Overloaded:
+		op.refuseForOverload()
+	case command.Redirected:
+		if op.Is(pipeline.Message) {
+			op.Slot = refusal.Slot // which keeps the client's table right
+		} else if router, isOne := c.handler.(Router); isOne && router.IsElsewhere(op.Partition) {
+			c.pipe.Renew(c.worker.now)
 		}
+		op.Outcome, op.MovedTo = call.Moved, refusal.MovedTo
+		op.Refuse(c.worker.server.service.Explain(op))
+	case command.OutOfTurn:
+		op.Refuse(command.ErrOutOfTurn.Error())
 	default:
+		op.Refuse(pipeline.ErrClientLeft.Error())
+	}
+	return refusal.Kind
+}
+
+// Redirect is [pipeline.Pipeline.Redirect].
+func (op *Call) Redirect(slot clustermap.Slot, partition clustermap.PartitionID, target clustermap.NodeID) clustermap.NodeID {
+	op.Slot = slot
+	return op.conn.pipe.Redirect(&op.Command, partition, target)
+}
+
+// StopFollowers is for a command that is about to be refused before its partition is known. Nothing may pass it.
+func (op *Call) StopFollowers() { op.conn.pipe.StopAll(&op.Command) }
+
+// noteTooLarge is for a command or block that is too large to take. Its spec is nil if it is unknown, or a block.
+func (op *Call) noteTooLarge(spec *command.Spec, returnsData bool) {
+	if returnsData {
+		op.StopFollowers()
+	} else if spec == nil || spec.Is(command.Write|command.Wrapper) {
+		op.conn.pipe.StopPushes(&op.Command)
+	}
+}
+
+// Pass reports whether a started call may go on to its Partition now. If not, its Resume is called later.
+func (op *Call) Pass(brief bool) bool {
+	c := op.conn
+	passes := c.pipe.Pass(&op.Command, brief)
+	if !passes && op.Write {
+		c.owed = max(c.owed, owesTaken)
+	}
+	return passes
+}
+
+// HoldBackLaterCommands makes the connection start nothing more until this call has its answer.
+func (op *Call) HoldBackLaterCommands() { op.conn.pipe.SetBlocker(&op.Command) }
+
+// watchDeadlines keeps one timer running while the pipeline needs it. That is not stopped, so most requests set none.
+func (c *Conn) watchDeadlines() {
+	due, w := c.pipe.Due(), c.worker
+	if due == 0 || c.tickAt != 0 && c.tickAt <= due {
 		return
 	}
-	if op.guard != nil {
-		op.conn.session.Transaction.KeepGuard(op.guard)
-	}
-	if coversAll {
-		o.barrier = max(o.barrier, op.Number)
+	c.tickAt = due
+	w.after(due-w.now, func() {
+		if c.tickAt != due {
+			return
+		}
+		if c.tickAt = 0; c.state < orphaned && c.congested() {
+			c.pipe.NoteProgress(w.now)
+		}
+		if c.pipe.Tick(w.now); c.calls > 0 || c.pipe.IsDraining() {
+			c.touch()
+		}
+	})
+}
+
+// Cancel abandons the call with a tag, if it is under way, or the rest of its long reply.
+func (c *Conn) Cancel(tag int64) {
+	c.dropLong(tag)
+	if op := c.find(tag); op != nil {
+		op.Abandoned.Store(true)
+		if op.Wait != nil {
+			c.endWait(op.Wait)
+		}
 	}
 }
 
-// releaseOrder ends a read's hold on later writes.
-// If its streamed reply has broken off, they are refused.
-func (op *Call) releaseOrder() {
-	c, o := op.conn, &op.conn.order
-	if op.spans && !op.Write {
-		o.spanningReads--
-	}
-	if op.holdsGate && (op.hasMore() || op.streams && !op.sent) {
-		o.barrier = max(o.barrier, op.Number)
-	}
-	op.endFragile()
-	op.leaveGate()
-	op.releaseTakes()
-	if op.streams {
-		o.streams--
-		c.awaitsStreams = c.awaitsStreams && o.streams > 0
-	}
-	op.spans, op.streams = false, false
-}
-
-// noteWithheld refuses what follows the command being dispatched, which was to return data and is too large to take.
-func (op *Call) noteWithheld() {
-	if o := &op.conn.order; !o.tagged { // or else noteDropped does
-		op.noteRefusal()
-		o.barrier = max(o.barrier, op.Number)
+// Expire has the call with a tag answered with what is known of it, if it is under way. One that is parked times out instead.
+func (c *Conn) Expire(tag int64) {
+	if op := c.find(tag); op != nil && op.Wait != nil {
+		c.endWait(op.Wait)
+	} else if op != nil {
+		op.Expire()
 	}
 }
 
-// noteDropped refuses what a tagged client has declared to follow the command being dispatched, which will not run.
-func (c *Conn) noteDropped() {
-	if c.order.tagged {
-		c.order.dropped = c.commands
+// Urge makes the call with a tag [call.Request.Urgent], if it is under way.
+func (c *Conn) Urge(tag int64) {
+	if op := c.find(tag); op != nil {
+		op.Urgent.Store(true)
 	}
 }
 
-// endDeclaration follows each command. "TALLOW AFTER" covers one, or one block.
-func (c *Conn) endDeclaration() {
-	if c.order.tagged && !c.session.Transaction.Open() {
-		c.order.since = 0
+func (c *Conn) find(tag int64) *Call { return callOrNil(c.pipe.Find(tag)) }
+
+// declarePipeline handles "TALLOW PIPELINE count".
+func (c *Conn) declarePipeline(args [][]byte) error {
+	count, err := strconv.ParseUint(string(args[2]), 10, 32)
+	if err != nil {
+		return command.ErrNotInteger
 	}
+	c.pipe.Declare(count)
+	return nil
 }
+
+func isExtension(args [][]byte, subcommand string) bool {
+	return len(args) == 3 && command.IsWord(args[0], "tallow") && command.IsWord(args[1], subcommand)
+}
+
+func isPipelineDeclaration(args [][]byte) bool { return isExtension(args, "pipeline") }
 
 // declareOrder handles "TALLOW AFTER tag", and reports whether args are that. It has
 // no tag or reply of its own, and covers the next command or MULTI block.
 func (c *Conn) declareOrder(args [][]byte) bool {
-	if len(args) != 3 || !command.IsWord(args[0], "tallow") || !command.IsWord(args[1], "after") {
+	if !isExtension(args, "after") {
 		return false
 	}
-	tag, err := strconv.ParseUint(string(args[2]), 10, 63)
-	if err != nil || int64(tag) >= c.order.nextTag {
+	if tag, err := strconv.ParseUint(string(args[2]), 10, 63); err != nil || !c.pipe.FollowTag(int64(tag)) {
 		c.fail("ERR Protocol error: TALLOW AFTER needs the number of an earlier command")
-		return true
 	}
-	c.order.since = c.commands + 1 - (uint64(c.order.nextTag) - tag)
 	return true
+}
+
+// endCommand follows each command.
+func (c *Conn) endCommand() {
+	if c.Tagged() && !c.session.Transaction.Open() {
+		c.pipe.EndFollowing()
+	}
+}
+
+// An owner is a Conn as its pipeline sees it. The separate type keeps these methods from a [Handler].
+type owner struct{ conn *Conn }
+
+func (o owner) Send(cmd *pipeline.Command) {
+	op, w := callOf(&cmd.Request), o.conn.worker
+	if op.Resume != nil {
+		op.Resume(nil)
+		return
+	}
+	op.Waited += max(w.now-max(op.startedAt, o.conn.streamedAt), 0) // a wait for its client to read is no sign of overload
+	w.add(&op.Request)
+}
+
+func (owner) Refuse(cmd *pipeline.Command, reason command.Error) {
+	if op := callOf(&cmd.Request); op.Resume != nil {
+		op.Resume(reason)
+	} else {
+		op.Finish(resp.AppendError(op.Reply.Body, reason.Error()))
+	}
+}
+
+func (o owner) Expire(cmd *pipeline.Command) bool {
+	op := callOf(&cmd.Request)
+	if op.publication != nil {
+		return op.publication.expire()
+	}
+	forwarder, isOne := o.conn.handler.(Forwarder)
+	return o.conn.parked[op] == nil && (!isOne || forwarder.Expire(op))
+}
+
+func (o owner) Cancel(cmd *pipeline.Command) {
+	c, op := o.conn, callOf(&cmd.Request)
+	op.Abandoned.Store(true)
+	switch forwarder, isOne := c.handler.(Forwarder); {
+	case op.publication != nil:
+	case c.parked[op] != nil:
+		c.parked[op].giveUp()
+	case op.IsAlone():
+		c.waiting.cancel()
+		c.waiting = lazyContext{}
+	case isOne:
+		forwarder.Cancel(op)
+	}
+}
+
+// Assure fails for any read but a short page, and for one that this node's own core does not answer as the primary.
+func (o owner) Assure(cmd *pipeline.Command) bool {
+	op, budget := callOf(&cmd.Request), o.conn.worker.server.budget
+	if op.pageBytes == 0 || op.Allowance == nil || op.AtBackup || !budget.TakeSpare(int64(op.pageBytes)) {
+		return false
+	}
+	if !op.Assure() {
+		budget.Add(-int64(op.pageBytes))
+		return false
+	}
+	o.conn.owed = owesTaken
+	return true
+}
+
+// leastWindow is less than any socket takes before TCP holds the sender back.
+const leastWindow = 16 << 10
+
+func (o owner) Backlog() pipeline.Backlog {
+	c, unread := o.conn, 0
+	if c.state < orphaned {
+		unread = c.socket.UnreadBytes()
+	}
+	_, seesInput := c.socket.(transport.Pollable)
+	mayHaveMore := !seesInput && (c.heldBack || c.lastRead >= c.worker.maxScratch) // a read that fills its buffer is the only sign
+	return pipeline.Backlog{
+		IsEmpty: unread == 0 && !c.midRequest() && !mayHaveMore, End: c.received + uint64(unread), MayBlockClient: unread >= leastWindow || mayHaveMore,
+	}
+}
+
+func (o owner) HasDelivered() bool {
+	c := o.conn
+	return c.state >= orphaned || c.written >= c.refusalsEnd+uint64(c.socket.UnsentBytes())
+}
+
+// heartbeat is how often an event loop notes that it is running.
+const heartbeat = 50 * time.Millisecond
+
+// beat keeps lookedAt at a time since which the worker has looked at all its sockets. So input that it finds is no older than
+// that, even if the process has been paused. It is the time of the beat before the last, since a pause may end with a beat.
+func (w *worker) beat() {
+	w.lookedAt, w.beatAt = w.beatAt, w.now
+	w.after(heartbeat, w.beat)
+}
+
+// earliestArrival returns the earliest time at which the input being read can have reached the socket.
+func (c *Conn) earliestArrival() time.Duration {
+	w := c.worker
+	switch {
+	case w.loop == nil: // its reader blocks on the socket, and can't tell a pause from silence
+		return w.now
+	case c.place.pace != watched:
+		return min(w.lookedAt, c.place.since)
+	}
+	return w.lookedAt - w.sockets.Wait
 }

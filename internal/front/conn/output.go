@@ -2,8 +2,10 @@ package conn
 
 import (
 	"bytes"
+	"slices"
 
 	"lanternfall.example/tallow/internal/base/buffers"
+	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -25,15 +27,9 @@ func (c *Conn) flush() error {
 		return err
 	}
 	w := c.worker
-	for op := c.replies.head; op.sendable(); op = c.replies.head {
-		if c.order.lull.keepsLast && op.nextReply == nil {
+	for op := c.nextReply(); op.sendable(); op = c.nextReply() {
+		if (op.hasMore() || op.gathered != nil) && !op.secureReply() || !op.judge() {
 			return c.sendOutput()
-		}
-		if op.unawaited && !op.secureReply() {
-			return c.sendOutput()
-		}
-		if op.Number == c.order.opening {
-			op.preventResend()
 		}
 		if !op.rendered && len(op.Reply.Body) >= longReplyBytes {
 			op.renderAside()
@@ -46,23 +42,40 @@ func (c *Conn) flush() error {
 		if op.hasMore() {
 			break
 		}
-		op.sent = true
-		c.noteRendered(op)
-		c.replies.pop().Release()
-		c.headSince = w.now
+		if op.State() == pipeline.Streaming {
+			c.streamedAt = w.now
+		}
+		if c.pipe.Sent(w.now) {
+			c.refusalsEnd = c.written + uint64(c.backlog.unsent+len(w.output))
+		}
+		op.Release()
 	}
 	if err := c.sendOutput(); err != nil {
 		return err
 	}
-	if head := c.replies.head; head.sendable() && c.wantsPiece() {
+	if head := c.nextReply(); head.sendable() && c.wantsPiece() {
 		head.pulling = true
 		head.Pull(head.pulled)
 	}
 	return nil
 }
 
+// nextReply returns the call whose reply is to leave next, or nil.
+func (c *Conn) nextReply() *Call { return callOrNil(c.pipe.Next()) }
+
+// judge reports whether the next reply may leave now, and makes it UNKNOWN if the pipeline says so.
+func (op *Call) judge() bool {
+	verdict := op.conn.pipe.Judge(op.worker.now)
+	if verdict == pipeline.AsUnknown && op.rendered {
+		op.Reply.Body = slices.Insert(op.Reply.Body, 1, []byte(pipeline.UnknownPrefix)...)
+	} else if verdict == pipeline.AsUnknown {
+		op.Reply.Body = resp.AppendError(nil, pipeline.UnknownPrefix+resp.ErrorMessage(op.Reply.Body))
+	}
+	return verdict != pipeline.NotYet
+}
+
 // sendable reports whether a call, which may be nil, has its reply or a piece of it at hand.
-func (op *Call) sendable() bool { return op != nil && op.answered && !op.pulling }
+func (op *Call) sendable() bool { return op != nil && op.HasReply() && !op.pulling }
 
 // pulled takes back the first of a connection's replies, with another piece.
 func (op *Call) pulled(err error) {
@@ -84,7 +97,7 @@ func (c *Conn) wantsPiece() bool {
 		return true
 	}
 	_, seesInput := c.socket.(transport.Pollable)
-	return c.heldBack && !c.overdrawn(c.backlog.bytes) && (c.order.streams == 0 || !seesInput || c.socket.UnreadBytes() > 0)
+	return c.heldBack && !c.overdrawn(c.backlog.bytes) && (!c.pipe.HasStreams() || !seesInput || c.socket.UnreadBytes() > 0)
 }
 
 // congested reports whether the client has fallen behind in reading.
@@ -93,9 +106,9 @@ func (c *Conn) congested() bool { return !c.backlog.empty() || !c.socket.Drained
 // render moves what a call has of its reply to the worker's output.
 func (c *Conn) render(op *Call) error {
 	w := c.worker
-	if op.tag != untagged {
-		w.output = resp.AppendWireInt(w.output, op.tag)
-		op.tag = untagged
+	if op.Tag != pipeline.Untagged {
+		w.output = resp.AppendWireInt(w.output, op.Tag)
+		op.Tag = pipeline.Untagged
 	}
 	if len(op.shared) >= minSharedBytes {
 		if err := c.sendOutput(); err != nil {
@@ -204,6 +217,7 @@ type backlog struct {
 	segments []segment
 	sent     int // of the first segment
 	bytes    int // in the segments that are not shared
+	unsent   int // in all segments
 
 	sharedSegments int
 }
@@ -211,6 +225,7 @@ type backlog struct {
 func (b *backlog) empty() bool { return len(b.segments) == 0 }
 
 func (b *backlog) push(s segment) {
+	b.unsent += len(s.data)
 	if s.shared {
 		b.sharedSegments++
 		b.segments = append(b.segments, s)
@@ -232,6 +247,7 @@ func (b *backlog) front() []byte { return b.segments[0].data[b.sent:] }
 // consume drops sent bytes from the front, and reports whether that ended a segment.
 func (b *backlog) consume(sent int) bool {
 	first := b.segments[0]
+	b.unsent -= sent
 	if b.sent += sent; b.sent < len(first.data) {
 		return false
 	}

@@ -42,16 +42,21 @@ type parkedCall struct {
 	isEnding bool
 }
 
-// mayWait is false for no call, and for a read of streams that a gateway only runs as it does one with BLOCK.
-func (p *parkedCall) mayWait() bool { return p != nil && p.command.Waits() }
-
 // MayPark reports whether the command being dispatched is one that waits. Those of Tallow's own client wait only under TALLOW PARK.
 func (c *Conn) MayPark(parsed *command.Command) bool {
-	return parsed.Waits() && !c.order.tagged && !c.session.Transaction.Open()
+	return parsed.Waits() && !c.Tagged() && !c.session.Transaction.Open()
 }
 
 // Park notes that the call waits until it is answered, and keeps the command. If it returns false, it has refused the call.
 func (op *Call) Park(kept *command.Command, parker Parker) bool {
+	parks := op.park(kept, parker)
+	if parks {
+		op.conn.pipe.Start(&op.Command)
+	}
+	return parks
+}
+
+func (op *Call) park(kept *command.Command, parker Parker) bool {
 	c := op.conn
 	bytes := kept.DecodedBytes() + kept.KeyCount()*awaitedKeyBytes
 	for _, arg := range kept.Args {
@@ -71,8 +76,8 @@ func (op *Call) Park(kept *command.Command, parker Parker) bool {
 		op.Refuse(errTooManyParked.Error())
 		return false
 	}
-	op.hold(bytes + c.worker.server.config.StartedCallBytes)
-	if !c.order.tagged {
+	op.hold(bytes)
+	if !c.Tagged() {
 		op.HoldBackLaterCommands()
 	}
 	if c.parked == nil {
@@ -86,7 +91,7 @@ func (op *Call) Park(kept *command.Command, parker Parker) bool {
 
 // hasRoomToPark keeps a link from being paused, which only its client could end.
 func (c *Conn) hasRoomToPark(bytes int) bool {
-	if !c.order.tagged {
+	if !c.Tagged() {
 		return bytes <= maxPooledBytes || c.hasMemory(bytes)
 	}
 	const spareCalls = 1024
@@ -101,10 +106,10 @@ func (op *Call) ParkAtCore(parsed *command.Command, wait *call.Wait, timeout tim
 		op.Abandoned.Store(true)
 		timeOut()
 	}
-	if !op.Park(parsed.Clone(), Parker{giveUp, timeOut}) {
+	if !op.park(parsed.Clone(), Parker{giveUp, timeOut}) {
 		return false
 	}
-	if c.order.tagged {
+	if c.Tagged() {
 		c.heardAt.Store(int64(c.worker.now))
 		wait.IsSilent = c.isSilent
 	}
@@ -127,24 +132,9 @@ func (c *Conn) endWait(wait *call.Wait) {
 	}
 }
 
-// IsDeserted reports whether the client has hung up, or its connection has ended.
-func (c *Conn) IsDeserted() bool { return c.hungUp || c.state >= orphaned }
-
-// reviewParked ends the waits of a client that has gone, or of a server that is stopping.
+// reviewParked ends the waits of a server that is stopping.
 func (c *Conn) reviewParked() {
-	switch {
-	case c.IsDeserted() && !c.gaveUp && !c.parked[c.blocker].mayWait(): // the writes behind it are still wanted
-	case c.IsDeserted():
-		if !c.stopped {
-			c.abandon()
-		}
-		if !c.gaveUpParked {
-			c.gaveUpParked = true
-			for _, wait := range c.parked {
-				wait.giveUp()
-			}
-		}
-	case !c.order.tagged && c.worker.server.draining.Load():
+	if !c.Tagged() && c.worker.server.draining.Load() {
 		for _, wait := range c.parked {
 			wait.timeOut()
 		}
@@ -164,14 +154,12 @@ func (op *Call) unpark() {
 		op.Refuse(denied.Error())
 		return
 	}
-	if c.order.tagged {
+	if c.Tagged() {
 		op.conclude()
 		return
 	}
-	c.restartPipelineClock()
-	foundNothing := c.gaveUpParked && op.refusal() == command.Unavailable
-	c.gaveUpParked = false
-	if foundNothing || op.isNull() {
+	c.receivedAt = c.worker.now // the commands behind it have not been waiting for the server
+	if foundNothing := op.Abandoned.Load() && c.HasLeft() && op.refusal() == command.Unavailable; foundNothing || op.isNull() {
 		op.Answer(resp.AppendNullArray(op.Reply.Body[:0]))
 		return
 	}
@@ -184,12 +172,4 @@ func (op *Call) isNull() bool {
 		return slices.Contains([]string{"$-1\r\n", "*-1\r\n", "_\r\n"}, string(op.Reply.Body[:min(len(op.Reply.Body), 8)]))
 	}
 	return resp.IsNull(op.Reply.Body)
-}
-
-// restartPipelineClock keeps the commands behind a parked call from counting as late.
-func (c *Conn) restartPipelineClock() {
-	c.receivedAt = c.worker.now
-	if c.deadline.behindSince != 0 {
-		c.deadline.behindSince = c.worker.now
-	}
 }

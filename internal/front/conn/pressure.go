@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -25,8 +26,6 @@ const (
 	// minBudgetedBytes is the size from which a reply must find memory in the budget.
 	// Smaller ones are bounded by the depth of a pipeline.
 	minBudgetedBytes = 512
-	// lullPipelines is how many pipelines' bytes a connection may hold while its replies wait for a lull, if the budget allows.
-	lullPipelines = 16
 	// maxIdleBytes is what a connection may hold for as long as it likes.
 	maxIdleBytes = 64 << 10
 )
@@ -47,24 +46,24 @@ func (c *Conn) estimate(write bool) *replyEstimate {
 
 // noteReply learns from a call that has returned.
 func (c *Conn) noteReply(op *Call) {
-	if !op.estimated {
+	if !op.has(estimated) {
 		return
 	}
-	op.estimated = false
+	op.notes &^= estimated
 	e := c.estimate(op.Write)
 	e.count--
 	e.size = max(len(op.Reply.Body), e.size-e.size/8-1)
 	if op.pieces != nil { // each ties up memory in two processes until its turn comes
 		e.size = max(e.size, c.worker.server.config.MaxPipelineBytes/piecewiseReplies)
 		op.hold(pieceBytes)
-		op.cameInPieces = true
+		op.notes |= cameInPieces
 		c.repliesInPieces++
 	}
 }
 
 // expectReply counts a call in its connection's estimate.
 func (op *Call) expectReply() {
-	op.estimated = true
+	op.notes |= estimated
 	op.conn.estimate(op.Write).count++
 }
 
@@ -75,8 +74,8 @@ func (c *Conn) shareAllowance() {
 	if congested != a.Congested.Load() {
 		a.Congested.Store(congested)
 	}
-	if head := c.replies.head; head != nil && max(head.Number, head.execNumber) != a.Awaited.Load() {
-		a.Awaited.Store(max(head.Number, head.execNumber))
+	if head := c.pipe.Next(); head != nil && head.Awaited() != a.Awaited.Load() {
+		a.Awaited.Store(head.Awaited())
 	}
 	if !congested && a.TakeWanted() {
 		c.worker.server.service.Post(a.Wake)
@@ -89,25 +88,19 @@ func (c *Conn) paused() bool {
 	if c.calls == len(c.longReplies) && c.backlog.empty() || c.ahead.overflow != nil {
 		return false
 	}
-	return c.blocker != nil || c.awaitsCalls || c.awaitsStreams || c.isFull() ||
-		!c.order.tagged && c.started.count >= c.worker.server.config.MaxPipeline
+	return c.pipe.IsPaused() || c.isFull() || !c.Tagged() && c.pipe.UnderWay() >= c.worker.server.config.MaxPipeline
 }
 
 // isFull reports whether the connection's calls and replies take all that they may.
-// While replies wait for a lull it may take more, or the client's callers would never all come to wait.
 func (c *Conn) isFull() bool { return c.isFullWithout(c.link.exempt()) }
 
 func (c *Conn) isFullWithout(exempt load) bool {
 	config := &c.worker.server.config
 	depth, bytes := config.MaxPipeline, c.callBytes+c.reads.bytes()+c.writes.bytes()
-	if c.order.tagged || c.order.lull.readyAt != 0 {
+	if c.Tagged() {
 		depth = maxTaggedPipeline
 	}
-	mostBytes := config.MaxPipelineBytes
-	if c.order.lull.readyAt != 0 {
-		mostBytes *= lullPipelines
-	}
-	return c.calls-len(c.longReplies)-exempt.calls >= depth || bytes-exempt.bytes >= mostBytes ||
+	return c.calls-len(c.longReplies)-exempt.calls >= depth || bytes-exempt.bytes >= config.MaxPipelineBytes ||
 		c.overdrawn(c.replyBytes()-exempt.bytes-exempt.calls*callBytes)
 }
 
@@ -122,7 +115,7 @@ func (c *Conn) unfinishedBytes() int { return cap(c.input) + c.session.Transacti
 
 // replyBytes is what the connection holds until its calls return and the client reads.
 func (c *Conn) replyBytes() int {
-	return c.backlog.bytes + c.callBytes + c.calls*callBytes + c.started.count*c.worker.server.config.StartedCallBytes
+	return c.backlog.bytes + c.callBytes + c.calls*callBytes + c.pipe.UnderWay()*c.worker.server.config.StartedCallBytes
 }
 
 func (c *Conn) heldBytes() int {
@@ -157,7 +150,7 @@ func (op *Call) holdRequest(bytes int) {
 // mayRefuseReply reports whether a reply of some size must find memory. That of a write never does: it
 // may be the only copy of what the write removed. It overdraws the budget, which pauses the connection.
 func (op *Call) mayRefuseReply(size int) bool {
-	return size > minBudgetedBytes && !op.Write && !op.isPiece && !op.IsAssured()
+	return size > minBudgetedBytes && !op.Write && !op.has(isPiece) && !op.IsAssured()
 }
 
 // Reserve charges some of the call's reply to its connection until the call is released, or reports that there is no memory.
@@ -179,8 +172,11 @@ func (op *Call) Unreserve(size int) { op.hold(-size) }
 // holdReply charges the call's reply, or an error in its place if there is no memory. The connection stays usable.
 func (op *Call) holdReply() {
 	c := op.conn
-	c.owesTaken = c.owesTaken || op.Takes || op.Write && c.owesData
-	c.owesData = c.owesData || op.Takes || op.returnsData
+	if op.Takes || op.Write && c.owed != owesNothing {
+		c.owed = owesTaken
+	} else if op.Is(pipeline.ReturnsData) {
+		c.owed = max(c.owed, owesData)
+	}
 	if !op.Reserve(op.Reply.Bytes()) {
 		op.refuseReply(command.ErrNoMemoryForReply)
 	}
@@ -189,4 +185,5 @@ func (op *Call) holdReply() {
 func (op *Call) refuseReply(reason command.Error) {
 	op.closeStream()
 	op.Reply.Body, op.Reply.Held, op.rendered = resp.AppendError(nil, reason.Error()), 0, false
+	op.settle()
 }

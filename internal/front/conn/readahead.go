@@ -29,7 +29,7 @@ type readAhead struct {
 }
 
 // isJammed reports whether the connection can go on only once its client reads.
-func (c *Conn) isJammed() bool { return c.heldBack && !c.order.tagged && c.hasTooMuchUnread() }
+func (c *Conn) isJammed() bool { return c.heldBack && !c.Tagged() && c.hasTooMuchUnread() }
 
 func (c *Conn) hasMemoryAhead() bool {
 	bytes := c.ahead.input.bytes
@@ -38,11 +38,11 @@ func (c *Conn) hasMemoryAhead() bool {
 
 // wantsInput reports whether the socket should be read.
 func (c *Conn) wantsInput() bool {
-	if !c.heldBack || c.listensForLull() {
+	if !c.heldBack {
 		return true
 	}
 	if !c.isJammed() { // a client on TLS may say that it leaves, and hang up only once that has been read
-		return c.worker.server.config.TLS != nil && !c.order.tagged && len(c.input)+c.ahead.input.bytes < maxIdleBytes
+		return c.worker.server.config.TLS != nil && !c.Tagged() && len(c.input)+c.ahead.input.bytes < maxIdleBytes
 	}
 	wait := readAheadAfter
 	if !c.hasMemoryAhead() {
@@ -62,10 +62,9 @@ func (c *Conn) wantsInput() bool {
 // keepAhead takes input that the connection has read ahead, and reports whether it did.
 func (c *Conn) keepAhead(data []byte) bool {
 	a, jammed := &c.ahead, c.isJammed()
-	if !jammed && a.input.empty() && !c.listensForLull() {
+	if !jammed && a.input.empty() {
 		return false
 	}
-	c.endUndeliveredLull()
 	if jammed && a.overflow == nil && !c.hasMemoryAhead() && c.worker.now-c.lastOutput >= overflowAfter {
 		a.overflow = &overflow{conn: c}
 		c.worker.server.complain("refusing the rest of a pipeline whose client does not read", "client", c.session.ID())
@@ -89,6 +88,16 @@ func (c *Conn) resumeInput() {
 	if !c.heldBack && !ahead.empty() {
 		c.heldBack = true
 		c.touch()
+	}
+}
+
+// followDrain begins or ends the refusal of all input, as the pipeline asks.
+func (c *Conn) followDrain() {
+	switch o := c.ahead.overflow; {
+	case c.pipe.IsDraining() && o == nil:
+		c.ahead.overflow = &overflow{conn: c, follows: true}
+	case !c.pipe.IsDraining() && o != nil && o.follows:
+		o.Close()
 	}
 }
 
@@ -117,14 +126,18 @@ func (o *overflow) add(spec *command.Spec, args [][]byte) {
 		return
 	}
 	if o.call != nil {
-		c.commands++
+		c.pipe.AddToRun()
 	} else {
 		o.call = c.newCall()
-		o.call.pieces = o
-		if !o.follows {
-			o.call.noteWithheld()
+		if o.call.pieces = o; o.follows {
+			c.pipe.StopForDrain(&o.call.Command)
+		} else {
+			o.call.StopFollowers()
 		}
 		o.call.AnswerRendered(o.call.Reply.Body)
+	}
+	if isPipelineDeclaration(args) { // it must hold for the rest of that pipeline too
+		_ = c.declarePipeline(args)
 	}
 	if isWatch(spec) {
 		o.call.noteFailedWatch()

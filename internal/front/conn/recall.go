@@ -9,7 +9,7 @@ import "context"
 func (s *Server) recallRounds(ctx context.Context) {
 	s.awaitReviews(ctx, s.visitAll(func(c *Conn) {
 		for _, wait := range c.parked {
-			if c.order.tagged {
+			if c.Tagged() {
 				c.noteEnding(wait)
 				wait.timeOut()
 			}

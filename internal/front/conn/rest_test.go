@@ -14,16 +14,14 @@ import (
 )
 
 // A sheddingHandler refuses the key "full" and its followers, as a gateway would.
-type sheddingHandler struct {
-	Handler
-	conn *Conn
-}
+type sheddingHandler struct{ Handler }
 
-func (sheddingHandler) CheckQueued(*command.Command) error { return nil }
+func (sheddingHandler) CheckQueued(*Call, *command.Command) error { return nil }
+func (sheddingHandler) IsFull([]byte) bool                        { return false }
 
 func (h sheddingHandler) Run(op *Call, parsed *command.Command) {
-	if h.conn.FollowsShed() || string(parsed.Key) == "full" {
-		op.ShedWithFollowers()
+	if string(parsed.Key) == "full" {
+		op.Shed()
 		return
 	}
 	op.Answer(resp.AppendOK(op.Reply.Body))
@@ -34,7 +32,7 @@ func TestFollowersOfAShedCommandAreRefusedInTheirPlaces(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := NewServer(Config{}, Service{Open: func(c *Conn) Handler { return sheddingHandler{conn: c} }})
+	server := NewServer(Config{}, Service{Open: func(*Conn) Handler { return sheddingHandler{} }})
 	ctx, stop := context.WithCancel(t.Context())
 	stopped := make(chan error)
 	go func() { stopped <- server.Serve(ctx, listener) }()

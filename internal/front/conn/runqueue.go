@@ -43,7 +43,7 @@ type place struct {
 
 // slowTo has the connection visited from now on, if it can be.
 func (c *Conn) slowTo(slower pace) {
-	if _, canPoll := c.socket.(transport.Pollable); canPoll && !c.hungUp {
+	if _, canPoll := c.socket.(transport.Pollable); canPoll && !c.HasLeft() {
 		c.place.pace = max(c.place.pace, slower)
 		c.worker.enlist(c)
 	}
@@ -135,12 +135,12 @@ func (w *worker) makeVisits() {
 // visitFirst returns the work that a visit has brought, in calls.
 func (w *worker) visitFirst(r *runQueue) (calls int) {
 	c := r.pop()
-	commands, started := c.commands, c.started.count
+	commands, started := c.pipe.Count(), c.pipe.UnderWay()
 	if c.place.pace != watched {
 		c.visit()
 	}
 	w.enlist(c)
-	return max(c.started.count-started, int(c.commands-commands)/refusalsAsCall)
+	return max(c.pipe.UnderWay()-started, int(c.pipe.Count()-commands)/refusalsAsCall)
 }
 
 // awaitVisits reports whether a visit is due, and otherwise makes sure of a turn in time for the next.

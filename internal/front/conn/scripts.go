@@ -22,7 +22,7 @@ func (c *Conn) readyScript(parsed *command.Command, invalid error) (ready bool, 
 		return true, invalid
 	}
 	c.finding = nil
-	use := library.Use{InBlock: c.session.Transaction.Open() || runsHere, Shared: c.order.tagged, Resent: c.order.resent == c.commands+1}
+	use := library.Use{InBlock: c.session.Transaction.Open() || runsHere, Shared: c.Tagged(), Resent: c.resent == c.pipe.Count()+1}
 	if c.session.Transaction.Open() && !parsed.HasKey {
 		block := c.session.Transaction.Block()
 		key, _ := block.Key()

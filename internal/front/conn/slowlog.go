@@ -12,7 +12,7 @@ var slowlogSpec, configSpec = specOf("slowlog"), specOf("config")
 
 // concernsSlowLog reports whether a command should find the earlier ones of its pipeline logged.
 func (c *Conn) concernsSlowLog(spec *command.Spec) bool {
-	return (spec == slowlogSpec || spec == configSpec) && !c.order.tagged
+	return (spec == slowlogSpec || spec == configSpec) && !c.Tagged()
 }
 
 // logIfSlow takes a call that the core has finished.

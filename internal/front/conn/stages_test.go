@@ -24,9 +24,11 @@ type lockstep struct {
 	dispatched chan struct{}
 }
 
-func (*lockstep) MustWait(*command.Command) bool              { return false }
-func (*lockstep) RunAcrossSlots(*Call, *command.Command) bool { return false }
-func (*lockstep) CheckQueued(*command.Command) error          { return nil }
+func (*lockstep) MustWait(*command.Command) bool            { return false }
+func (*lockstep) IsFull([]byte) bool                        { return false }
+func (*lockstep) RunsAcrossSlots(*command.Spec) bool        { return false }
+func (*lockstep) RunAcrossSlots(*Call, *command.Command)    {}
+func (*lockstep) CheckQueued(*Call, *command.Command) error { return nil }
 
 func (h *lockstep) Run(op *Call, parsed *command.Command) {
 	if parsed.Spec.Is(command.Local) {
@@ -43,9 +45,7 @@ func (h *lockstep) RunBlock(op *Call, block *command.Block) {
 }
 
 func (h *lockstep) start(op *Call, key string, write bool) {
-	h.keys[op], op.Partition = key, clustermap.PartitionID(key[0])
-	if op.FollowsFailedWrite() {
-		op.Refuse(command.ErrOutOfTurn.Error())
+	if h.keys[op] = key; op.Admit(0, clustermap.PartitionID(key[0])) != command.NotRefused {
 		return
 	}
 	op.Start(0, write)
@@ -68,7 +68,9 @@ func (h *lockstep) commit() string {
 		var keys []string
 		for _, op := range h.passed {
 			keys = append(keys, h.keys[op])
-			if _, code, fails := strings.Cut(h.keys[op], "!"); fails {
+			if _, code, fails := strings.Cut(h.keys[op], "!"); code == "long" {
+				op.Finish(resp.AppendError(nil, command.ErrValueTooLong.Error()))
+			} else if fails {
 				op.Finish(resp.AppendError(nil, code+" as its key says"))
 			} else {
 				op.Finish(resp.AppendOK(nil))
@@ -85,7 +87,7 @@ func (h *lockstep) commit() string {
 func commitsOf(t *testing.T, pipeline string) (commits []string) {
 	h := &lockstep{keys: map[*Call]string{}, dispatched: make(chan struct{})}
 	server := NewServer(Config{Loops: 1, PlainWriteTimeout: time.Hour}, Service{Open: func(c *Conn) Handler {
-		c.OrderAcrossPartitions()
+		c.ServeAsOneServer()
 		h.conn = c
 		return h
 	}})
@@ -152,6 +154,7 @@ func TestWorkIsHandedOverAfterTheWritesAheadOfIt(t *testing.T) {
 		{"a refusal", "SET a v; LPUSH q 1; SET b!TRYAGAIN v; LPUSH q 2; SET q2 v; SET c v", "a b!TRYAGAIN c | q"},
 		{"a doubt", "SET a!UNKNOWN v; SADD s x; LPUSH q 1", "a!UNKNOWN"},
 		{"no room", "SET a!OOM v; LPUSH q 1", "a!OOM"},
+		{"a write that outgrows its value", "APPEND a!long v; LPUSH q 1", "a!long"},
 		{"a write that is too long", "HSET a " + tooLong + " v; LPUSH q 1; SET q2 v; SET b v", "b"},
 		{"a block that is too long", "MULTI; SADD a " + tooLong + "; EXEC; LPUSH q 1", ""},
 		{"an error that any server gives", "SET a!WRONGTYPE v; LPUSH q 1", "a!WRONGTYPE | q"},

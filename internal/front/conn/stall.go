@@ -59,7 +59,7 @@ func (c *Conn) checkForStall() {
 		c.stallTimer = nil
 	case c.state == lingering && overdue:
 		c.close()
-	case overdue, stalled >= briefStall && !c.owesTaken && c.account.Strained(c.heldBytes()):
+	case overdue, stalled >= briefStall && c.owed != owesTaken && c.account.Strained(c.heldBytes()):
 		c.evict("it stalled: no password given, replies unread, or a request unfinished")
 	default:
 		if c.heldBack {

@@ -62,7 +62,7 @@ func (c *Conn) windDown(waited time.Duration) (owes bool) {
 	if c.state >= orphaned {
 		return false
 	}
-	if c.order.tagged {
+	if c.Tagged() {
 		return c.owesPieces()
 	}
 	if len(c.parked) > 0 {
@@ -72,7 +72,7 @@ func (c *Conn) windDown(waited time.Duration) (owes bool) {
 	unsent := c.calls > 0 || !c.sendLast() || c.socket.UnsentBytes() > 0
 	late := waited >= c.grace()
 	silent := c.worker.now-c.receivedAt >= pipelineGap && !c.midRequest() && c.socket.UnreadBytes() == 0
-	switch between := silent && !c.inTransaction() && c.blocker == nil; { // the blocker may be a WATCH
+	switch between := silent && !c.inTransaction() && c.pipe.Blocker() == nil; { // the blocker may be a WATCH
 	case between && !unsent && !c.hasWritten && c.state == serving:
 		c.close()
 	case between || late:
@@ -89,8 +89,8 @@ func (c *Conn) windDown(waited time.Duration) (owes bool) {
 func (c *Conn) grace() time.Duration {
 	config := &c.worker.server.config
 	grace := max(config.ShutdownGrace, leastGrace)
-	writerWaits := c.hasWritten && (c.heldBack || c.blocker != nil || c.socket.UnreadBytes() > 0)
-	awaitsWatch := c.blocker != nil && c.blocker.isWatch
+	writerWaits := c.hasWritten && (c.heldBack || c.pipe.Blocker() != nil || c.socket.UnreadBytes() > 0)
+	awaitsWatch := c.pipe.Blocker() != nil && callOrNil(c.pipe.Blocker()).has(watching)
 	transactionMoves := c.inTransaction() && (c.calls > 0 || c.worker.now-c.lastOutput < grace)
 	if !c.stopped && (writerWaits || awaitsWatch || transactionMoves) {
 		return max(grace, config.StallTimeout)
@@ -122,5 +122,5 @@ func (c *Conn) mayBeReading() bool {
 // awaitsGap reports whether a stopping server keeps the connection's replies until its client is silent.
 // One that got them would begin its next pipeline at once. A full pipeline needs them in order to go on.
 func (c *Conn) awaitsGap() bool {
-	return c.worker.server.draining.Load() && !c.order.tagged && !c.stopped && !c.heldBack && !c.inputEnded && !c.inTransaction()
+	return c.worker.server.draining.Load() && !c.Tagged() && !c.stopped && !c.heldBack && !c.inputEnded && !c.inTransaction()
 }

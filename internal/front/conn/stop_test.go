@@ -9,7 +9,8 @@ import (
 
 // A client whose connection ends after its WATCH may send the block on another, unguarded.
 func TestGraceOfAStopCountsFromTheReplyOfAWatch(t *testing.T) {
-	line := newTimeline()
+	line := &Conn{worker: &worker{server: new(Server), now: time.Hour}}
+	at := func(seconds time.Duration) { line.worker.now = time.Hour + seconds*time.Second }
 	config := &line.worker.server.config
 	config.ShutdownGrace, config.StallTimeout = 2*time.Second, time.Minute
 	line.session = session.NewHost(session.Config{}).Open("client:1", "server:2")
@@ -19,16 +20,20 @@ func TestGraceOfAStopCountsFromTheReplyOfAWatch(t *testing.T) {
 			t.Errorf("%s, the grace is %v", when, got)
 		}
 	}
-	line.blocker = &Call{isWatch: true}
+	watch := line.newCall()
+	watch.notes |= watching
+	watch.HoldBackLaterCommands()
 	expect("while the WATCH is under way", time.Minute)
 
-	line.at(5).blocker = nil
+	at(5)
+	watch.settle()
+	watch.Release()
 	if err := line.session.Transaction.Watch([]byte("key"), 1); err != nil {
 		t.Fatal(err)
 	}
 	line.noteProgress()
-	line.at(6)
+	at(6)
 	expect("soon after its reply", time.Minute)
-	line.at(7)
+	at(7)
 	expect("once the client has been idle for a grace", config.ShutdownGrace)
 }

@@ -58,7 +58,7 @@ func TestVisitsThatBeganTogetherAreSpread(t *testing.T) {
 	w := &worker{now: time.Second}
 	visits := 0
 	for range conns {
-		c := &Conn{worker: w, socket: &countedSocket{reads: &visits}, spell: spell{lastAt: time.Hour}}
+		c := &Conn{worker: w, socket: &countedSocket{reads: &visits}, streak: streak{lastAt: time.Hour}}
 		c.slowTo(resting)
 	}
 	busiest := 0

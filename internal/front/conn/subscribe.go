@@ -42,7 +42,7 @@ func (c *Conn) runPubSub(op *Call, parsed *command.Command) {
 		c.publish(op, parsed)
 	case parsed.Spec.Is(command.Stateless):
 		op.AnswerAside(admin.DescribeSubscriptions(c.relay(), c.subscriberCounter(), parsed.Args))
-	case c.order.tagged:
+	case c.Tagged():
 		op.Refuse("ERR '" + parsed.Spec.Name + "' is not available on a tagged connection")
 	default:
 		if change := subscriber.ChangeOf(parsed); change.Leaves {
@@ -56,7 +56,7 @@ func (c *Conn) runPubSub(op *Call, parsed *command.Command) {
 // subscriberCounter counts for the whole cluster, but for a cluster client only the node's share.
 func (c *Conn) subscriberCounter() pubsub.Counter {
 	hub := c.worker.server.config.Hub
-	if hub == nil || c.order.tagged {
+	if hub == nil || c.Tagged() {
 		return c.relay().Counts
 	}
 	return func(_ context.Context, topics []pubsub.Topic) ([]int64, error) { return hub.Shares(topics), nil }
@@ -65,7 +65,7 @@ func (c *Conn) subscriberCounter() pubsub.Counter {
 // answerSubscriber answers the commands that differ for a subscriber, and reports whether it did.
 func (c *Conn) answerSubscriber(op *Call, parsed *command.Command) bool {
 	mayHearItself := parsed.Spec.Is(command.Publishes | command.RunsBlock | command.RunsScript)
-	if mayHearItself && c.pushesHeldBehind < c.oldestUnsent() { // or a pipeline that never ends would hold all messages
+	if mayHearItself && c.state < orphaned && c.pushesHeldBehind < c.pipe.Next().Number { // or a pipeline that never ends would hold all messages
 		c.pushesHeldBehind = op.Number
 	}
 	reply, isAnswered := c.pushes.Intercept(op.Reply.Body, parsed)
@@ -80,7 +80,7 @@ func (c *Conn) subscribe(op *Call, change subscriber.Change) {
 		c.refuseSubscription(op, pubsub.ErrTooManySubscriptions)
 		return
 	}
-	p, ctx, sitsOut, server := c.openPushes(op), c.Waiting(), c.sitsOutOutages(), c.worker.server
+	p, ctx, sitsOut, server := c.openPushes(op), c.UntilHangUp(), c.sitsOutOutages(), c.worker.server
 	added, reply := p.Subscribe(change)
 	op.HoldBackLaterCommands()
 	go func() {
@@ -158,10 +158,10 @@ func (c charge) Release()      { c.conn.Post(func() { c.part.Release(); c.conn.t
 // sendPushes follows a flush, and closes a connection that has fallen too far behind.
 func (c *Conn) sendPushes() {
 	c.pushes.Settle(pushOutput{c})
-	switch head := c.replies.head; {
+	switch head := c.nextReply(); {
 	case c.stopped:
 		c.pushes.CloseHubLink()
-	case head != nil && (head.answered || head.Number <= c.pushesHeldBehind):
+	case head != nil && (head.HasReply() || head.Number <= c.pushesHeldBehind):
 	case !c.hasSureUser(): // reviewUser comes back to them
 	default:
 		if err := c.pushes.Deliver(pushOutput{c}); errors.Is(err, pubsub.ErrFellBehind) {

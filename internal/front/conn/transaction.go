@@ -3,6 +3,7 @@ package conn
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"lanternfall.example/tallow/internal/base/budget"
 	"lanternfall.example/tallow/internal/front/session"
@@ -18,7 +19,7 @@ func isWatch(spec *command.Spec) bool { return spec == watchSpec }
 // queue adds a command to the open block.
 func (c *Conn) queue(op *Call, parsed *command.Command) {
 	transaction := &c.session.Transaction
-	if err := c.handler.CheckQueued(parsed); err != nil {
+	if err := c.handler.CheckQueued(op, parsed); err != nil {
 		c.refuseCommand(op, parsed.Spec, err)
 		return
 	}
@@ -51,38 +52,20 @@ func (c *Conn) addAcrossSlots(op *Call, parsed *command.Command) bool {
 func (c *Conn) exec(op *Call, doubt error) {
 	block, err := c.session.Transaction.Exec()
 	if err != nil {
-		c.noteDropped()
-		if c.blockStart.tooLarge {
-			op.noteOversizedWrite(nil)
-		}
-		if start := &c.blockStart; start.returnsData && start.tooLarge {
+		if start := &c.blockStart; start.tooLarge || c.Tagged() {
+			op.noteTooLarge(nil, start.returnsData || c.Tagged())
 			start.tooLarge = false
-			op.noteWithheld()
 		}
 		op.Refuse(err.Error())
 		return
 	}
-	op.Takes, op.returnsData, op.hasID = block.Takes(), block.MayOutgrow(), block.HasRequestID()
-	c.noteWrite(block.Writes() && !op.hasID, op.Takes && !block.Updates())
-	if block.IsRevocable() {
-		op.noteRemoval()
-	}
-	if block.MayBreakOff() {
-		op.noteFragile(block.Writes())
-	}
-	if !c.order.tagged {
+	op.describeBlock(block)
+	if !c.Tagged() {
 		op.guard = block.Guard()
 	}
-	if c.order.inRuns && c.order.since == 0 {
-		c.order.since = c.blockStart.number // by which the rest of its run names it
-	}
-	if publishes, _ := block.Publishes(); publishes {
-		op.noteAnnouncer()
-	}
-	key, _ := block.Key()
-	op.enterStage(block.Staging(), key)
+	c.pipe.BeginRun(&op.Command, c.blockStart.number)
 	if doubt != nil {
-		op.barFollowers()
+		op.StopFollowers()
 		op.Refuse(doubt.Error())
 	} else if op.takeTurn() {
 		c.handler.RunBlock(op, block)
@@ -109,14 +92,14 @@ func (c *Conn) multi(op *Call) {
 // WithholdBlockReplies keeps the replies of a block that came in one piece until its EXEC has an answer. If the slot
 // has moved by then, the commands get MOVED in place of QUEUED. Stock clients can't follow a MOVED that only EXEC gets.
 func (c *Conn) WithholdBlockReplies(exec *Call) {
-	if c.order.tagged || c.state >= orphaned || c.replies.head.Number > c.blockStart.number {
+	if c.Tagged() || c.state >= orphaned || c.nextReply().Number > c.blockStart.number {
 		return
 	}
 	multi := c.blockStart.call
-	multi.answered, multi.execNumber = false, exec.Number
+	between := c.pipe.Withhold(&multi.Command, &exec.Command)
 	exec.Then = func(*Call) {
 		if exec.Outcome == call.Moved && c.state < orphaned {
-			for queued := multi.nextReply; queued != exec; queued = queued.nextReply {
+			for queued := range between {
 				queued.Reply.Body = append(queued.Reply.Body[:0], exec.Reply.Body...)
 			}
 			exec.Reply.Body = resp.AppendError(exec.Reply.Body[:0], session.ErrAborted.Error())
@@ -144,7 +127,7 @@ func (c *Conn) watch(op *Call, keys [][]byte) {
 		return
 	}
 	op.HoldBackLaterCommands()
-	op.isWatch = true
+	op.notes |= watching
 	op.Then = func(*Call) {
 		if err := c.recordWatches(op, args[1:]); err != nil {
 			op.Then = c.failWatch
@@ -153,11 +136,13 @@ func (c *Conn) watch(op *Call, keys [][]byte) {
 		}
 		op.Answer(resp.AppendOK(op.Reply.Body[:0]))
 	}
-	if spansSlots {
+	switch {
+	case !op.takeTurn():
+	case spansSlots:
 		c.handler.RunAcrossSlots(op, &parsed)
-		return
+	default:
+		c.handler.Run(op, &parsed)
 	}
-	c.handler.Run(op, &parsed)
 }
 
 func (c *Conn) recordWatches(op *Call, keys [][]byte) error {
@@ -176,19 +161,22 @@ func (c *Conn) recordWatches(op *Call, keys [][]byte) error {
 	return nil
 }
 
+// watchErrorDelay outlasts the 40 ms for which TCP may keep a client's second small write.
+const watchErrorDelay = 50 * time.Millisecond
+
 // failWatch takes a WATCH that has its error. A block that begins before the error has been sent
 // counts on that WATCH, and aborts. A later one is unrelated: its client has seen the error, and
 // may have handed the connection to other code. sendReplies notes when that moment comes.
 // The error is held back, so that a block that was sent right behind the WATCH arrives first.
 func (c *Conn) failWatch(op *Call) {
 	op.noteFailedWatch()
-	c.worker.after(lullTime, func() { op.Answer(op.Reply.Body) })
+	c.worker.after(watchErrorDelay, func() { op.Answer(op.Reply.Body) })
 }
 
 func (op *Call) noteFailedWatch() {
 	op.conn.session.Transaction.FailWatch()
-	if !op.failedWatch {
-		op.failedWatch = true
+	if !op.has(failedWatch) {
+		op.notes |= failedWatch
 		op.conn.unsentWatchErrors++
 	}
 }

@@ -20,7 +20,7 @@ var tallowSpec = specOf("tallow")
 func (c *Conn) authorize(parsed *command.Command, invalid error) error {
 	check := access.Check{Session: c.session}
 	defer c.giveWayAfter(&check.Meter)
-	return check.Command(parsed, invalid, c.order.tagged)
+	return check.Command(parsed, invalid, c.Tagged())
 }
 
 // AuthorizeStep is [access.Check.Step].
@@ -33,7 +33,7 @@ func (c *Conn) AuthorizeStep(payload []byte, share *command.Call, idKey []byte) 
 // giveWayAfter lets other connections have a turn before this one's next command, if matching the user's patterns took long.
 func (c *Conn) giveWayAfter(meter *acl.Meter) {
 	const manyComparisons = 1 << 13
-	if meter.Compared() > manyComparisons && c.blocker == nil {
+	if meter.Compared() > manyComparisons && c.pipe.Blocker() == nil {
 		pause := c.NewPart((*Call).Release)
 		pause.HoldBackLaterCommands()
 		c.Post(func() { pause.Answer(nil) })

@@ -33,6 +33,8 @@ type worker struct {
 
 	now     time.Duration   // since the server started; read once for many requests
 	sockets transport.Queue // as of late, if its transport knows
+	// beatAt is the time of the latest heartbeat, and lookedAt that of the one before.
+	beatAt, lookedAt time.Duration
 	runQueues
 	strain strain
 	batch  []*call.Request // parsed but not yet submitted
@@ -57,6 +59,11 @@ func (s *Server) newWorker(thread transport.Thread) transport.Worker {
 	w.calls.keep = w.maxScratch / (2 * maxPooledBytes)
 	if w.loop != nil && s.config.Host != nil { // which may run all the loops on one thread
 		w.strain.splitBy = s.config.Loops / 2
+	}
+	if w.loop != nil {
+		w.readClock()
+		w.beatAt = w.now
+		w.beat()
 	}
 	if w.loop != nil && s.service.NewSpeculator != nil {
 		w.startSpeculating()

@@ -15,33 +15,26 @@ type across struct {
 	transaction *driver.Transaction
 }
 
-func maySpanSlots(spec *command.Spec) bool {
+func (*handler) RunsAcrossSlots(spec *command.Spec) bool {
 	return coordinator.Supports(spec) || spec.Is(command.RunsScript)
 }
 
-func (h *handler) CheckQueued(parsed *command.Command) error {
-	if parsed.SpansSlots() && !maySpanSlots(parsed.Spec) {
+func (h *handler) CheckQueued(_ *conn.Call, parsed *command.Command) error {
+	if parsed.SpansSlots() && !h.RunsAcrossSlots(parsed.Spec) {
 		return command.ErrCrossSlot
 	}
 	return nil
 }
 
-func (h *handler) RunAcrossSlots(op *conn.Call, parsed *command.Command) bool {
-	if !maySpanSlots(parsed.Spec) {
-		return false
-	}
-	h.useProtocol()
-	if parsed.Spec.Is(command.Blocks) {
+func (h *handler) RunAcrossSlots(op *conn.Call, parsed *command.Command) {
+	switch h.useProtocol(); {
+	case parsed.Spec.Is(command.Blocks):
 		h.runBlocking(op, parsed)
-		return true
-	}
-	if splits(parsed) {
+	case splits(parsed):
 		h.runSplit(op, parsed)
-		return true
+	default:
+		h.runAtomically(op, parsed.AppendPayload(nil), parsed.Key)
 	}
-	op.Takes = parsed.Takes()
-	h.runAtomically(op, parsed.AppendPayload(nil), parsed.Key)
-	return true
 }
 
 // runAtomically starts the command or block in a payload, which it keeps.

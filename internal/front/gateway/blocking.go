@@ -20,7 +20,7 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 	kept, began, caller := parsed.Clone(), time.Now().Add(-h.conn.TimeInDoubt()), h.client.InTurn(call.Turn{}).Taking(h.takeOf(op))
 	ctx, end := context.WithCancelCause(context.Background())
 	giveUp := func() {
-		if h.conn.IsDeserted() {
+		if h.conn.HasLeft() {
 			end(driver.ErrHungUp)
 		}
 		end(nil)

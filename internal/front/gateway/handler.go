@@ -8,7 +8,6 @@ import (
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/admin"
 	"lanternfall.example/tallow/internal/front/conn"
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -27,7 +26,7 @@ type handler struct {
 }
 
 func (g *gateway) newHandler(c *conn.Conn) conn.Handler {
-	c.OrderAcrossPartitions()
+	c.ServeAsOneServer()
 	c.Session().Transaction.AllowAcrossSlots()
 	return &handler{conn: c, shard: g.shardOf(c.Loop())}
 }
@@ -97,14 +96,8 @@ func (h *handler) start(op *conn.Call, slot clustermap.Slot, size int, write boo
 	if h.shed(op, slot) {
 		return false
 	}
-	op.Slot = slot
-	if count := h.client.PartitionCount(); count > 0 {
-		op.Partition = slot.Partition(count)
-	} else if !op.Span(write) {
-		return false
-	}
-	if op.FollowsFailedWrite() {
-		op.Refuse(command.ErrOutOfTurn.Error())
+	count := h.client.PartitionCount()
+	if op.Slot = slot; count == 0 && !op.Span(write) || count > 0 && op.Admit(slot, slot.Partition(count)) != command.NotRefused {
 		return false
 	}
 	op.Start(size, write)
@@ -123,11 +116,11 @@ func (h *handler) wait(op *conn.Call, send func(driver.Receiver)) {
 	}
 }
 
-// Expire implements conn.Expirer. A walk of the cluster may take long with no fault, so only an outage ends it.
-func (h *handler) Expire(op *conn.Call, expiry call.Expiry) bool {
+// Expire implements conn.Forwarder. A walk of the cluster may take long with no fault, so only an outage ends it.
+func (h *handler) Expire(op *conn.Call) bool {
 	isWalk := op == h.walk.op
 	switch {
-	case h.client == nil, (isWalk || expiry == call.ExpiredInOutage) && !h.client.SeesOutage():
+	case h.client == nil, isWalk && !h.client.SeesOutage():
 		return false
 	case isWalk:
 		h.walk.stop()
@@ -159,7 +152,14 @@ func (h *handler) takeOf(op *conn.Call) *driver.Take {
 	return take
 }
 
-// Urge implements conn.Urger.
+// Cancel implements conn.Forwarder.
+func (h *handler) Cancel(op *conn.Call) {
+	if op.IsRouted() {
+		h.stream.CancelTurn(op.Slot, op.Number)
+	}
+}
+
+// Urge implements conn.Forwarder.
 func (h *handler) Urge(op *conn.Call) { h.stream.Urge(op.Slot) }
 
 func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
@@ -208,18 +208,20 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 	}
 }
 
-// shed refuses a command for overload, or because it was sent behind one that was. It reports whether it did.
+// shed refuses a command for overload, with all that was sent behind it. It reports whether it did.
 func (h *handler) shed(op *conn.Call, slot clustermap.Slot) bool {
-	c := h.conn
-	if !c.FollowsShed() {
-		mayLoseData := op.Takes && c.IsOverrun()
-		if !c.IsTooBusyFor(slot) && !h.shard.admission.isFull(c.Now(), slot, c.CrowdRests()) && !mayLoseData {
-			return false
-		}
-		op.NoteShed()
+	mayLoseData := op.Takes && h.conn.IsOverrun()
+	if !op.MustShed(slot, h.isFull) && !mayLoseData {
+		return false
 	}
-	op.ShedWithFollowers()
+	op.Shed()
 	return true
+}
+
+func (h *handler) IsFull(key []byte) bool { return h.isFull(clustermap.SlotOf(key)) }
+
+func (h *handler) isFull(slot clustermap.Slot) bool {
+	return h.shard.admission.isFull(h.conn.Now(), slot, h.conn.CrowdRests())
 }
 
 func sizeOf(args [][]byte) (size int) {

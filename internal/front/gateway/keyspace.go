@@ -17,10 +17,6 @@ type walk struct {
 
 // runOnCluster runs a command that spans all partitions.
 func (h *handler) runOnCluster(op *conn.Call, parsed *command.Command) {
-	if h.conn.FollowsShed() {
-		op.ShedWithFollowers()
-		return
-	}
 	if !op.Span(parsed.Writes()) {
 		return
 	}

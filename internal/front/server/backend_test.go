@@ -166,7 +166,7 @@ func (b *fakeBackend) run(ctx context.Context) {
 }
 
 func (b *fakeBackend) refusesHeld(request *call.Request) bool {
-	b.refusesNext = b.refusesNext || b.endsExpired && request.HasExpired(true, false)
+	b.refusesNext = b.refusesNext || b.endsExpired && request.HasExpired()
 	return b.endsExpired && (b.refusesNext || request.IsOutOfTurn())
 }
 

@@ -130,10 +130,10 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 		h.conn.TagReplies()
 		op.Answer(resp.AppendOK(op.Reply.Body))
 	case subcommand == "runs" && len(args) == 2:
-		h.conn.TakeRuns()
+		h.conn.TakeRuns(false)
 		op.Answer(resp.AppendOK(op.Reply.Body))
 	case subcommand == "concurrent" && len(args) == 2:
-		h.conn.TakeConcurrent()
+		h.conn.TakeRuns(true)
 		op.Answer(resp.AppendOK(op.Reply.Body))
 	case subcommand == "again" && len(args) == 2:
 		h.conn.NoteResend()

@@ -34,11 +34,11 @@ func startWithOutage(t *testing.T, config conn.Config) *fixture {
 	return f
 }
 
-// expiries returns those of the requests that are held.
-func (b *fakeBackend) expiries() (all []call.Expiry) {
+// expiries says of each request that is held whether it has expired.
+func (b *fakeBackend) expiries() (all []bool) {
 	b.OnCore(func() {
 		for _, request := range b.queue {
-			all = append(all, request.Expiry())
+			all = append(all, request.HasExpired())
 		}
 	})
 	return all
@@ -81,7 +81,7 @@ func TestRequestsThatAreSafeToResendDoNotExpire(t *testing.T) {
 	for range 2 {
 		f.dial().converse("SET a 1", "-CLUSTERDOWN")
 	}
-	if got := f.backend.expiries(); !slices.Equal(got, make([]call.Expiry, 3)) {
+	if got := f.backend.expiries(); !slices.Equal(got, make([]bool, 3)) {
 		t.Errorf("the held requests have the expiries %v", got)
 	}
 	tagged.send("TALLOW EXPIRE 0")
@@ -110,7 +110,7 @@ func TestPopIsImpatientOnlyIfAResendWouldRepeatAnUpdate(t *testing.T) {
 				f.backend.OnCore(func() {
 					held := f.backend.queue
 					isRight := func(r *call.Request) bool { return r.Takes && r.Impatient.Load() == test.impatient }
-					ok = len(held) > 0 && held[0].Expiry() != call.Unexpired && slices.ContainsFunc(held, isRight)
+					ok = len(held) > 0 && held[0].HasExpired() && slices.ContainsFunc(held, isRight)
 				})
 				return ok
 			})
@@ -125,7 +125,7 @@ func TestOnlyTheNextReplyExpiresUntilOneHasTimedOut(t *testing.T) {
 	defer f.backend.hold("b")()
 	f.dial().send("SET b 1", "SET b 2")
 	f.eventually("only the first has expired", func() bool {
-		return slices.Equal(f.backend.expiries(), []call.Expiry{call.Expired, call.Unexpired})
+		return slices.Equal(f.backend.expiries(), []bool{true, false})
 	})
 }
 
@@ -140,7 +140,7 @@ func TestEveryLibraryHasTheSameDeadline(t *testing.T) {
 				c := f.dial()
 				c.converse("CLIENT SETINFO LIB-NAME "+library, "+OK")
 				c.send(commands...)
-				f.eventually("the first that is held has expired", func() bool { return slices.Index(f.backend.expiries(), call.Expired) == 0 })
+				f.eventually("the first that is held has expired", func() bool { return slices.Index(f.backend.expiries(), true) == 0 })
 			})
 		}
 	}
@@ -149,8 +149,8 @@ func TestEveryLibraryHasTheSameDeadline(t *testing.T) {
 func TestPipelineGetsOneMoreRoundAfterATimeout(t *testing.T) {
 	t.Parallel()
 	c := startWithOutage(t, conn.Config{MaxPipeline: 1, PlainWriteTimeout: conn.DefaultPlainWriteTimeout}).dial()
-	c.send("SET a 1", "SET b 1", "SET c 1", "SET b 2")
-	c.expect("-UNKNOWN", "+OK", "-CLUSTERDOWN", "-TRYAGAIN")
+	c.send("PING", "SET a 1", "SET b 1", "SET c 1", "SET b 2")
+	c.expect("+PONG", "-CLUSTERDOWN", "+OK", "-CLUSTERDOWN", "-TRYAGAIN")
 	c.converse("GET b", `"1"`)
 }
 
@@ -165,7 +165,7 @@ func TestTimeToReadAStreamDoesNotCountTowardsATimeout(t *testing.T) {
 	for range 2 {
 		f.dial().converse("SET c 1", "-CLUSTERDOWN")
 	}
-	if got := f.backend.expiries(); !slices.Equal(got, []call.Expiry{call.Unexpired}) {
+	if got := f.backend.expiries(); !slices.Equal(got, []bool{false}) {
 		t.Errorf("the held requests have the expiries %v", got)
 	}
 	c.expect("*", "-CLUSTERDOWN")

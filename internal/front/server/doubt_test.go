@@ -9,6 +9,7 @@ import (
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/library"
+	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -30,11 +31,11 @@ func startInDoubt(t *testing.T, config conn.Config) (f *fixture, c *testClient, 
 	}
 }
 
-// sendAndLinger sends a pipeline, and returns a longWait after the server has begun on it.
+// sendAndLinger sends a pipeline, and returns once its plain writes are too old to start without their client.
 func (c *testClient) sendAndLinger(commands ...string) {
 	c.send(append([]string{"PING"}, commands...)...)
 	c.expect("+PONG")
-	time.Sleep(longWait)
+	time.Sleep(pipeline.LateWrite)
 }
 
 func TestOnlyPlainWritesAreRefusedEarlyInDoubt(t *testing.T) {
@@ -71,11 +72,12 @@ func TestLapseWithoutAPasswordHoldsUpANewConnection(t *testing.T) {
 }
 
 func TestWriteHeldInDoubtIsDroppedIfItsClientGivesUp(t *testing.T) {
-	f, c, endDoubt := startInDoubt(t, conn.Config{PlainWriteTimeout: time.Hour})
+	f, c, endDoubt := startInDoubt(t, conn.Config{Loops: 1, PlainWriteTimeout: time.Hour})
 	c.sendAndLinger("SET b 1")
 	must(t, c.Close())
-	f.eventually("the connection is gone", func() bool { return f.Stats().Connections == 0 })
+	f.awaitHangUps()
 	endDoubt()
+	f.eventually("the connection is gone", func() bool { return f.Stats().Connections == 0 })
 	f.dial().converse("AUTH pw", "+OK", "GET b", "_")
 }
 
@@ -89,7 +91,7 @@ func TestPipelineThatWaitsForItsScriptIsDroppedIfItsClientGivesUp(t *testing.T) 
 	c, other := f.dial(), f.dial()
 	c.sendAndLinger("EVALSHA "+strings.Repeat("0", 40)+" 1 b", "SET b 1")
 	must(t, c.Close())
-	other.sendAndLinger() // the one loop has then seen the hang-up
+	f.awaitHangUps()
 	close(answer)
 	f.eventually("the connection is gone", func() bool { return f.Stats().Connections == 1 })
 	other.converse("GET b", "_")

@@ -152,7 +152,7 @@ func TestNoWritePassesOneThatIsRefusedAtItsGate(t *testing.T) {
 	f.eventually("the ranges have started", func() bool { return f.backend.waiting() == 2 })
 	f.backend.endWith("a", call.Unavailable)
 	releaseA()
-	c.expect("-UNKNOWN this command was refused")
+	c.expect("-CLUSTERDOWN")
 	before := f.Stats().Commands
 	c.send("SET b second")
 	f.eventually("it has been read", func() bool { return f.Stats().Commands > before })

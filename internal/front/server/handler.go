@@ -4,16 +4,14 @@ import (
 	"slices"
 
 	"lanternfall.example/tallow/internal/front/conn"
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // A handler runs one connection's commands on the node. It implements conn.Handler.
 type handler struct {
-	server   *Server
-	conn     *conn.Conn
-	refusals earlyRefusals
+	server *Server
+	conn   *conn.Conn
 	// probe is the latest command that TALLOW PROBE has announced.
 	probe uint64
 }
@@ -21,7 +19,24 @@ type handler struct {
 // MustWait is false, since the core keeps each partition's order.
 func (h *handler) MustWait(*command.Command) bool { return false }
 
-func (h *handler) RunAcrossSlots(*conn.Call, *command.Command) bool { return false }
+func (*handler) RunsAcrossSlots(*command.Spec) bool { return false }
+
+func (*handler) RunAcrossSlots(op *conn.Call, _ *command.Command) {
+	op.Refuse(command.ErrCrossSlot.Error())
+}
+
+func (h *handler) IsFull(key []byte) bool { return h.isFull(clustermap.SlotOf(key)) }
+
+func (h *handler) isFull(slot clustermap.Slot) bool {
+	count := h.server.partitionCount()
+	return count > 0 && h.server.backend.IsFull(slot.Partition(count))
+}
+
+// IsElsewhere implements conn.Router.
+func (h *handler) IsElsewhere(partition clustermap.PartitionID) bool {
+	layout := h.server.currentMap()
+	return !h.readsAtBackup(partition) && redirectTarget(layout, layout.Partitions[partition], h.server.backend.Self()) != 0
+}
 
 func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 	switch {
@@ -56,19 +71,18 @@ func (h *handler) runLocal(op *conn.Call, parsed *command.Command) {
 // CheckQueued redirects a command as it is queued, as Redis Cluster does. Stock clients take
 // QUEUED as a promise that the slot is here. Tallow's own client leaves it to the core at EXEC,
 // which knows better when to hold a block instead.
-func (h *handler) CheckQueued(parsed *command.Command) error {
+func (h *handler) CheckQueued(op *conn.Call, parsed *command.Command) error {
 	layout := h.server.currentMap()
 	if !parsed.HasKey || h.conn.Tagged() || len(layout.Partitions) == 0 {
 		return nil
 	}
-	slot, turn := clustermap.SlotOf(parsed.Key), h.conn.Turn()
+	slot := clustermap.SlotOf(parsed.Key)
 	partition := slot.Partition(len(layout.Partitions))
-	target := h.refusals.redirectBefore(turn, partition)
-	if target == 0 && (parsed.Writes() || !h.readsAtBackup(partition)) {
+	var target clustermap.NodeID
+	if parsed.Writes() || !h.readsAtBackup(partition) {
 		target = redirectTarget(layout, layout.Partitions[partition], h.server.backend.Self())
-		h.refusals.noteRedirect(turn, partition, target)
 	}
-	if target == 0 {
+	if target = op.Redirect(slot, partition, target); target == 0 {
 		return nil
 	}
 	return command.Error(h.server.movedError(slot, target))
@@ -88,28 +102,24 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 
 // routeToKey points a call at the partition of key, or else refuses it and returns false.
 func (h *handler) routeToKey(op *conn.Call, key []byte) bool {
-	count, turn := h.server.partitionCount(), h.conn.Turn()
+	count, slot := h.server.partitionCount(), clustermap.SlotOf(key)
 	if count == 0 {
-		h.refusals.withoutMap = turn.Number
+		op.StopFollowers()
 		op.Refuse(errNoMap)
 		return false
 	}
-	if turn.Since <= h.refusals.withoutMap {
-		op.Refuse(command.ErrOutOfTurn.Error())
-		return false
+	switch refusal := op.Admit(slot, slot.Partition(count)); {
+	case refusal == command.Overloaded:
+		h.server.overloaded.Add(1)
+	case refusal != command.NotRefused:
+	case op.MustShed(slot, h.isFull): // at no cost to the core
+		h.server.overloaded.Add(1)
+		op.Shed()
+	default:
+		op.AtBackup = h.readsAtBackup(op.Partition)
+		return true
 	}
-	op.Slot = clustermap.SlotOf(key)
-	op.Partition = op.Slot.Partition(count)
-	if target := h.refusals.redirectBefore(turn, op.Partition); target != 0 {
-		op.Refuse(h.server.movedError(op.Slot, target))
-		return false
-	}
-	if op.FollowsFailedWrite() {
-		op.Refuse(command.ErrOutOfTurn.Error())
-		return false
-	}
-	op.AtBackup = h.readsAtBackup(op.Partition)
-	return !h.shed(op, turn)
+	return false
 }
 
 // readsAtBackup reports whether the client has sent READONLY, and this node backs up a partition.
@@ -121,22 +131,6 @@ func (h *handler) readsAtBackup(partition clustermap.PartitionID) bool {
 	return slices.ContainsFunc(h.server.currentMap().Partitions[partition].Backups(), func(m clustermap.Member) bool { return m.Node == self })
 }
 
-// shed refuses a call if its worker or its partition has enough to do, at no cost to the core. It reports whether it did.
-func (h *handler) shed(op *conn.Call, turn call.Turn) bool {
-	if !h.refusals.followsOverload(turn, op.Partition) {
-		if !h.conn.IsTooBusyFor(op.Slot) && !h.server.backend.IsFull(op.Partition) {
-			return false
-		}
-		h.refusals.noteOverload(turn, op.Partition)
-		op.NoteShed()
-	} else if turn.IsChained() {
-		h.refusals.noteOverload(turn, op.Partition)
-	}
-	h.server.overloaded.Add(1)
-	op.Shed()
-	return true
-}
-
 // routeAnywhere is routeToKey for a call without keys. It spares the client a redirect if possible.
 func (h *handler) routeAnywhere(op *conn.Call) bool {
 	own := h.server.currentView().OwnPartitions()
@@ -144,7 +138,7 @@ func (h *handler) routeAnywhere(op *conn.Call) bool {
 		return h.routeToKey(op, nil)
 	}
 	h.routeToPartition(op, own[0])
-	return true
+	return op.Admit(op.Slot, op.Partition) == command.NotRefused
 }
 
 // routeToPartition points a keyless call at a partition that exists.

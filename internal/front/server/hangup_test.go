@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/pipeline"
 )
 
-// longWait is longer than a client waits if it never meant to read its replies.
+// longWait is a pause that is well within both deadlines.
 const longWait = 150 * time.Millisecond
 
 func (b *fakeBackend) abandoned() (count int) {
@@ -66,15 +67,15 @@ func TestPausedConnectionNoticesAFarewellOfTLS(t *testing.T) {
 // The first replies draw a reset from the closed client, while the last requests are still held back.
 func TestWritesSentJustBeforeACloseRun(t *testing.T) {
 	var f *fixture
-	for hasty := false; !hasty; { // a client that a busy machine has delayed is not the one to test
+	for onTime := false; !onTime; { // a busy machine may delay the writes until they are too old
 		f = start(t, variants[0], conn.Config{MaxPipeline: 2}, newFakeBackend())
-		c, release := f.dial(), f.backend.hold("a")
-		began := time.Now()
+		c, release, began := f.dial(), f.backend.hold("a"), time.Now()
 		c.send(append(slices.Repeat([]string{"SET a 1"}, 50), "SET a last")...)
 		must(t, c.Close())
-		hasty = time.Since(began) < longWait/3
 		time.Sleep(longWait)
 		release()
+		f.eventually("all have ended", func() bool { return f.Stats().Commands == 51 && f.Stats().BufferedBytes == 0 })
+		onTime = time.Since(began) < pipeline.LateWrite/2
 	}
 	f.eventually("every write has returned", func() bool { return f.Stats().Writes.Count == 51 })
 	f.dial().converse("GET a", `"last"`)
@@ -102,4 +103,30 @@ func TestRequestsOfAClosedConnectionStayCharged(t *testing.T) {
 		t.Errorf("%d bytes are charged", charged)
 	}
 	release()
+}
+
+// awaitHangUps returns once a server with one loop has seen those that have been sent.
+func (f *fixture) awaitHangUps() {
+	c := f.dial()
+	defer c.Close()
+	c.converse("PING", "", "PING", "")
+}
+
+func TestWriteOfAClientThatHasLeftRunsButItsPopDoesNot(t *testing.T) {
+	for onTime := false; !onTime; { // a busy machine may delay the write until it is too old
+		f := start(t, variants[0], conn.Config{}, newFakeBackend())
+		f.backend.lead("a", true)
+		c, releaseA, releaseB, began := f.dial(), f.backend.hold("a"), f.backend.hold("b"), time.Now()
+		c.send("SET a 1 GET", "SET {a}behind 1", "SET b 1")
+		f.awaitCommands(3, 2)
+		time.Sleep(longWait)
+		must(t, c.Close())
+		f.eventually("the pop is abandoned", func() bool { return f.backend.abandoned() > 0 })
+		releaseA()
+		releaseB()
+		f.eventually("the connection is gone", func() bool { return f.Stats().Connections == 0 })
+		if onTime = time.Since(began) < pipeline.LateWrite/2; onTime {
+			f.dial().converse("GET a", "_", "GET {a}behind", "_", "GET b", `"1"`)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -84,7 +85,7 @@ func TestNothingPassesARefusedCommandThatSpansPartitions(t *testing.T) {
 		f.backend.full[partitionOf("b")].Store(true)
 		c = f.dial()
 		c.converse("SET c 2", "+OK")
-		c.send("SET b 1", "FLUSHALL")
+		c.send(once("SET b 1"), "FLUSHALL")
 		c.expect(refusal, outOfTurn)
 		c.converse("GET c", `"2"`)
 	})
@@ -106,21 +107,6 @@ func TestPipelineBeyondTheLimitDoesNotPassARefusal(t *testing.T) {
 	c.expect("-CLUSTERDOWN")
 	c.expect(slices.Repeat([]string{outOfTurn}, depth+rest)...)
 	c.converse("GET b", "_")
-}
-
-// Whatever the client sends within that time arrives before the refusal has left.
-func TestRefusalWaitsForThePipelineToPause(t *testing.T) {
-	inEveryVariant(t, conn.Config{}, func(t *testing.T, f *fixture) {
-		c := f.dial()
-		c.converse("PING", "+PONG")
-		f.backend.refuseNext()
-		sent := time.Now()
-		c.converse("SET b 1", "-CLUSTERDOWN")
-		if early := time.Since(sent); early < 40*time.Millisecond {
-			t.Errorf("the refusal came after %v, while TCP might still keep the next command", early)
-		}
-		c.converse("SET b 1", "+OK")
-	})
 }
 
 // The client has read each refusal, so what it sends next is new, whether or not that repeats the refused command.
@@ -243,7 +229,6 @@ func TestBlockResentAfterManyOtherRefusalsDoesNotRunUnguarded(t *testing.T) {
 
 func TestResentBlockKeepsItsWatches(t *testing.T) {
 	f, c := startPlain(t)
-	full := &f.backend.full[partitionOf("b")]
 	block := func(value, reply string) {
 		t.Helper()
 		c.send("MULTI", "SET b "+value, "EXEC")
@@ -252,9 +237,9 @@ func TestResentBlockKeepsItsWatches(t *testing.T) {
 	c.converse("WATCH b", "+OK")
 	f.backend.refuseNext()
 	block("stale", "-CLUSTERDOWN")
-	full.Store(true)
+	f.backend.endWith("b", call.Overloaded)
 	block("stale", refusal)
-	full.Store(false)
+	f.backend.change(func() { clear(f.backend.outcomes) })
 	f.dial().converse("SET b newer", "+OK")
 	block("stale", "_")
 

@@ -19,14 +19,12 @@ func TestRunsOfRefusalsKeepEveryReplyInPlace(t *testing.T) {
 		c := f.dial()
 		f.backend.full[partitionOf("b")].Store(true)
 		for range 3 { // it rests from the second round on
-			c.send("SET b 1", "SET b 2", "SET c 1", "GET b", "PING", "GET b", "GET b", "MULTI", "SET b 3", "EXEC", "GET c")
-			c.expect("-UNKNOWN this command was refused", refusal, "+OK", refusal, "+PONG", refusal, refusal, "+OK", "+QUEUED", refusal, `"1"`)
+			c.send(once("SET b 1"), once("SET b 2"), once("SET c 1"), "GET b", "PING", "GET b", "GET b", "MULTI", once("SET b 3"), "EXEC", "GET c")
+			c.expect(refusal, refusal, "+OK", refusal, "+PONG", refusal, refusal, "+OK", "+QUEUED", refusal, `"1"`)
 		}
 		c.send(slices.Repeat([]string{"GET b"}, long)...)
-		for range long { // one that leaves while a write may lie unread is quoted by an UNKNOWN
-			if got := c.read().String(); !strings.HasSuffix(got, command.ErrOverloaded.Error()) {
-				c.t.Fatalf("got %s", got)
-			}
+		for range long {
+			c.expect("-TRYAGAIN")
 		}
 		f.backend.full[partitionOf("b")].Store(false)
 		c.converse("GET b", "_")
@@ -44,12 +42,12 @@ func TestAWriteThatLayUnreadDoesNotPassARefusal(t *testing.T) {
 		c = f.dial()
 		full, began := &f.backend.full[partitionOf("b")], time.Now()
 		full.Store(true)
-		c.converse("SET b 1", refusal, "SET b 1", refusal)
+		c.converse(once("SET b 1"), refusal, once("SET b 1"), refusal)
 		release := f.backend.hold("c")
-		c.send("SET c 1", "SET b 1")
+		c.send(once("SET c 1"), once("SET b 1"))
 		f.eventually("the write is refused", func() bool { return f.Stats().Overloaded == 3 })
 		full.Store(false)
-		c.send("SET b 2")
+		c.send(once("SET b 2"))
 		release()
 		rested = time.Since(began) <= 250*time.Millisecond
 	}
@@ -61,9 +59,36 @@ func TestARestingClientThatHangsUpIsClosed(t *testing.T) {
 	inEveryVariant(t, conn.Config{}, func(t *testing.T, f *fixture) {
 		c := f.dial()
 		f.backend.full[partitionOf("b")].Store(true)
-		c.converse("SET b 0", refusal, "SET b 0", refusal)
-		c.send("SET b 1")
+		c.converse(once("SET b 0"), refusal, once("SET b 0"), refusal)
+		c.send(once("SET b 1"))
 		must(t, c.Close())
 		f.eventually("nothing is left of it", func() bool { return f.Stats().Connections == 0 && f.Stats().BufferedBytes == 0 })
 	})
+}
+
+func TestOverloadDelaysAClientWithoutIDsAndRefusesItNothing(t *testing.T) {
+	inEveryVariant(t, conn.Config{PlainWriteTimeout: time.Hour}, func(t *testing.T, f *fixture) {
+		full := &f.backend.full[partitionOf("b")]
+		full.Store(true)
+		clients := map[string]*testClient{}
+		for _, first := range []string{"SET b 1", "GET b", "MULTI;SET b 1;EXEC"} {
+			clients[first] = f.dial()
+			clients[first].send(strings.Split(first+";SET c 1", ";")...)
+		}
+		f.eventually("the block is queued", func() bool { return f.Stats().Commands == 2 })
+		f.dial().converse(once("SET b 2"), refusal, "GET c", "_")
+		full.Store(false)
+		clients["SET b 1"].expect("+OK", "+OK")
+		clients["GET b"].expect("", "+OK")
+		clients["MULTI;SET b 1;EXEC"].expect("+OK", "+QUEUED", "*[+OK]", "+OK")
+		if refused := f.Stats().Overloaded; refused != 1 {
+			t.Errorf("%d commands were refused", refused)
+		}
+	})
+}
+
+func TestCommandThatIsPushedBackJoinsItsQueueInTime(t *testing.T) {
+	f := start(t, variants[0], conn.Config{PlainWriteTimeout: shortTimeout}, newFakeBackend())
+	f.backend.full[partitionOf("b")].Store(true)
+	f.dial().converse("SET b 1", "+OK")
 }

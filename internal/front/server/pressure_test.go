@@ -170,7 +170,7 @@ func TestAFullPartitionRefusesAtOnceAndKeepsOrder(t *testing.T) {
 		full := &f.backend.full[clustermap.SlotOf("b").Partition(testPartitions)]
 		c, release := f.dial(), f.backend.hold("c")
 		full.Store(true)
-		c.send("SET c 1", "SET b 1")
+		c.send(once("SET c 1"), once("SET b 1"))
 		f.eventually("the second write is refused", func() bool { return f.Stats().Overloaded == 1 })
 		full.Store(false)
 		c.send("SET b 2") // behind a refusal that the client cannot have read

@@ -40,7 +40,7 @@ func (b *fakeBackend) changesOf(key string) (count int64) {
 
 var waysToRefuse = map[string]func(*fakeBackend){
 	"CLUSTERDOWN": func(b *fakeBackend) { b.endWith("a", call.Unavailable) },
-	"TRYAGAIN":    func(b *fakeBackend) { b.full[partitionOf("a")].Store(true) },
+	"TRYAGAIN":    func(b *fakeBackend) { b.endWith("a", call.Overloaded) },
 }
 
 func TestGoRedisRepeatsNoWriteBehindARefusedFirstCommand(t *testing.T) {
@@ -55,23 +55,6 @@ func TestGoRedisRepeatsNoWriteBehindARefusedFirstCommand(t *testing.T) {
 				t.Errorf("behind a %s, the last write ran %d times, and the first got %v", code, runs, err)
 			}
 		}
-	}
-}
-
-func TestFirstCommandIsInsistedOnOnlyIfItsRefusalWouldBeRenamed(t *testing.T) {
-	t.Parallel()
-	for second, want := range map[string]bool{"SET b 1": true, "SET a 2": false, "STRLEN b": false, once("SET b 1"): false} {
-		f := start(t, variants[0], conn.Config{}, newFakeBackend())
-		f.backend.lead("a", true)
-		t.Cleanup(f.backend.hold("a"))
-		t.Cleanup(f.backend.hold("b"))
-		f.dial().send("SET a 1", second)
-		f.eventually("both are held", func() bool { return f.backend.waiting() == 2 })
-		f.backend.OnCore(func() {
-			if held := f.backend.queue; held[0].IsInsisted() != want || held[1].IsInsisted() {
-				t.Errorf("before %s, the first is insisted on: %v", second, held[0].IsInsisted())
-			}
-		})
 	}
 }
 
@@ -110,7 +93,7 @@ func (c newsOnly) Dial(_ context.Context, address string) (net.Conn, error) {
 func TestGoRedisRepeatsNoMessageBehindARefusedFirstCommand(t *testing.T) {
 	t.Parallel()
 	relay := pubsub.NewRelay(t.Context(), newsOnly{t.Context()})
-	f := start(t, variants[0], conn.Config{Relay: relay}, newFakeBackend())
+	f := start(t, variants[0], conn.Config{Relay: relay, PlainWriteTimeout: patience}, newFakeBackend())
 	err := runPipeline(t, f, redis.Options{MaxRetries: -1}, "PUBLISH hubless 1", "PUBLISH news 1")
 	if !strings.HasPrefix(fmt.Sprint(err), "UNKNOWN this command was refused") {
 		t.Errorf("the first got %v, for which go-redis sends both again", err)
@@ -121,4 +104,16 @@ func TestGoRedisRepeatsNoMessageBehindARefusedFirstCommand(t *testing.T) {
 	c := f.dial()
 	c.send("SET a 1", "PUBLISH news 1")
 	c.expect("-CLUSTERDOWN", "-TRYAGAIN")
+}
+
+// The write to b is still unread when the refusal leaves, so it must not run: go-redis will send it again.
+func TestPlainWriteThatIsUnreadBehindARefusedFirstCommandIsRefused(t *testing.T) {
+	t.Parallel()
+	f := start(t, variants[0], conn.Config{MaxPipeline: 1}, newFakeBackend())
+	f.backend.lead("a", true)
+	f.backend.endWith("a", call.Unavailable)
+	c := f.dial()
+	c.send("SET a 1", "GET c", once("SET c 1"), "SET b 1")
+	c.expect("-CLUSTERDOWN", "_", "+OK", outOfTurn)
+	c.converse("SET b 1", "+OK")
 }

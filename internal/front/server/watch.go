@@ -77,7 +77,7 @@ func (n *news) after(have clustermap.Version) <-chan struct{} {
 // watch answers TALLOW WATCH as sendRoutes does, but only when there is news.
 func (h *handler) watch(op *conn.Call, have clustermap.Version) {
 	op.HoldBackLaterCommands()
-	hasNews, gone := h.server.news.after(have), h.conn.Waiting().Done()
+	hasNews, gone := h.server.news.after(have), h.conn.UntilHangUp().Done()
 	go func() {
 		select {
 		case <-hasNews:

@@ -54,7 +54,7 @@ type Request struct {
 	Urgent atomic.Bool
 	// Impatient may be set likewise, if its client would repeat other writes by sending it again.
 	Impatient atomic.Bool
-	expiry    atomic.Uint32
+	expired   atomic.Bool
 	assurance atomic.Uint32
 	// Waited is how long the request lay in its connection's buffer before it was submitted.
 	Waited time.Duration

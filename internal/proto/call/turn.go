@@ -29,6 +29,8 @@ type Turn struct {
 	InRuns bool
 	// Concurrent says that the client needs no order beyond what it declares.
 	Concurrent bool
+	// Patient says that its client has no request IDs, so an overload should delay the request and not refuse it.
+	Patient bool
 }
 
 // Refusals holds a connection's latest refusal in each partition. Only the
@@ -39,18 +41,7 @@ type Refusals struct {
 	writes map[clustermap.PartitionID][command.LastStage + 1]uint64
 	// The rest is the exception. The submitter sets anyExpired when it expires a request.
 	anyExpired atomic.Bool
-	insisted   atomic.Uint64
 }
-
-// Insist asks that the request with a number be tried on for as long as its partition is merely busy.
-func (all *Refusals) Insist(number uint64) {
-	if all.insisted.Load() != number {
-		all.insisted.Store(number)
-	}
-}
-
-// IsInsisted reports whether Insist has been called for the request.
-func (t *Turn) IsInsisted() bool { return t.Refusals != nil && t.Refusals.insisted.Load() == t.Number }
 
 type refusal struct {
 	number  uint64

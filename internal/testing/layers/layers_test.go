@@ -25,6 +25,7 @@ var mayImport = map[string][]string{
 	"controlplane":    {"base", "sys", "proto", "repl/peer"},
 	"front":           {"base", "sys", "proto", "pubsub", "script"},
 	"front/transport": {"base", "sys"},
+	"front/pipeline":  {"base", "proto"},
 	"front/gateway":   {"base", "sys", "proto", "pubsub", "script", "front", "client", "data/idtable"},
 	"client":          {"base", "proto", "pubsub"},
 	"node":            {"base", "sys", "proto", "pubsub", "script", "data", "exec", "repl", "serve", "controlplane", "front"},

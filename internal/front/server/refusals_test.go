@@ -23,7 +23,7 @@ var refusers = map[string]func(*fixture, *testClient){
 	"for overload": func(f *fixture, c *testClient) {
 		full := &f.backend.full[partitionOf("b")]
 		full.Store(true)
-		c.send("SET b 1")
+		c.send(once("SET b 1"))
 		f.eventually("the write is refused", func() bool { return f.Stats().Overloaded > 0 })
 		full.Store(false)
 	},
@@ -140,23 +140,6 @@ func TestCallersWithLargeRequestsAreServedAgain(t *testing.T) {
 	}
 }
 
-// No reply can leave before the first, so the server takes them all only if it keeps no request that has been answered.
-func TestAnsweredRequestsLeaveRoomBehindARefusal(t *testing.T) {
-	t.Parallel()
-	const writes = 200
-	f := start(t, variants[0], conn.Config{MaxPipelineBytes: 8 << 10}, newFakeBackend())
-	c, release := f.dial(), f.backend.hold("a")
-	c.send("SET a 1")
-	refusers["for overload"](f, c)
-	c.sendRaw(strings.Repeat("SET c "+largeValue[:200]+"\r\n", writes))
-	f.eventually("all are taken", func() bool { return f.Stats().Commands == 2+writes })
-	release()
-	c.expect("+OK", "-TRYAGAIN")
-	for range writes {
-		c.expect("+OK")
-	}
-}
-
 func TestCallersWithLargeRepliesAreServedAgain(t *testing.T) {
 	t.Parallel()
 	if !awaitLargeCallers(t, 0, "ECHO "+largeValue, 200, 6000) {
@@ -197,8 +180,8 @@ func TestPipelineBeyondTheBuffersDoesNotPassARefusal(t *testing.T) {
 	c.converse("GET c", fmt.Sprintf(`"%0400d`, ran-1))
 }
 
-// The server keeps up with this client, which shows only by the replies that it leaves unread that it is no crowd of callers.
-func TestPipelineThatOutlastsEveryWaitDoesNotPassARefusal(t *testing.T) {
+// The server keeps up with this client, but never finds it between two commands.
+func TestPipelineThatIsStillBeingWrittenDoesNotPassARefusal(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only an event loop can ask a socket for unsent output")
 	}
@@ -207,12 +190,12 @@ func TestPipelineThatOutlastsEveryWaitDoesNotPassARefusal(t *testing.T) {
 	c, sent := f.dial(), 0
 	f.backend.refuseNext()
 	c.sendRaw("SET b 0\r\nSET")
-	for began := time.Now(); time.Since(began) < 3500*time.Millisecond; time.Sleep(2 * time.Millisecond) {
-		c.sendRaw(strings.Repeat(" b 1\r\nSET", 20)) // it ends within a command, or a busy machine could make a pause
+	for began := time.Now(); time.Since(began) < time.Second; time.Sleep(2 * time.Millisecond) {
+		c.sendRaw(strings.Repeat(" b 1\r\nSET", 20))
 		sent += 20
 	}
 	c.sendRaw(" b 1\r\n")
-	c.expect("-UNKNOWN this command was refused")
+	c.expect("-CLUSTERDOWN")
 	for range sent + 1 {
 		c.expect(outOfTurn)
 	}

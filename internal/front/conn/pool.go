@@ -1,0 +1,29 @@
+package conn
+
+import "sync"
+
+// A callPool reuses a worker's calls. It keeps a few at hand, which is faster than the shared pool.
+type callPool struct {
+	keep   int
+	atHand []*Call
+}
+
+var sharedCalls = sync.Pool{New: func() any { return new(Call) }}
+
+func (p *callPool) get() *Call {
+	last := len(p.atHand) - 1
+	if last < 0 {
+		return sharedCalls.Get().(*Call)
+	}
+	op := p.atHand[last]
+	p.atHand[last], p.atHand = nil, p.atHand[:last]
+	return op
+}
+
+func (p *callPool) put(op *Call) {
+	if len(p.atHand) < p.keep {
+		p.atHand = append(p.atHand, op)
+		return
+	}
+	sharedCalls.Put(op)
+}

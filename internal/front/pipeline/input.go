@@ -1,0 +1,227 @@
+package pipeline
+
+import (
+	"time"
+
+	"lanternfall.example/tallow/internal/base/broken"
+)
+
+// This file works out, for each command, which replies had left when it arrived, and how long ago that can have been.
+//
+// While the owner keeps up with its client, both are known as the input is read. While it is behind, input lies unread,
+// so the pipeline notes from time to time how much has arrived. What lies beyond such a mark came later.
+
+const (
+	// mostMarks bounds those. Without a mark, input counts as older than it is.
+	mostMarks = 256
+	// longestChain is how long commands may be refused only for following one another, and also how long a drain may take.
+	longestChain = 250 * time.Millisecond
+)
+
+// A readState says whether input is waiting.
+type readState uint8
+
+const (
+	// caughtUp: all input has been dispatched, except perhaps the start of a request.
+	caughtUp readState = iota
+	// behind: some has not.
+	behind
+	// draining: all input is refused, and no reply leaves, until nothing is left unanswered.
+	draining
+)
+
+// An arrival is when a command reached the socket.
+type arrival struct {
+	// sentAt is the best estimate, and earliest allows for a process that was kept from reading.
+	sentAt, earliest time.Duration
+}
+
+// A mark says that the input from an offset on arrived after some time.
+type mark struct {
+	offset uint64
+	at     time.Duration
+	// since is the oldest command whose reply had not left then. It is zero if the client may have been kept from sending more.
+	since uint64
+}
+
+// A span is a range of command numbers. The zero value is empty.
+type span struct{ first, last uint64 }
+
+func (s span) has(number uint64) bool { return s.first <= number && number <= s.last }
+
+type input struct {
+	// since and arrival are those of the next command. A since of zero follows nothing.
+	since   uint64
+	arrival arrival
+	// declared has the commands that TALLOW PIPELINE has announced.
+	declared span
+
+	reading     readState
+	behindSince time.Duration
+	marks       []mark
+	// awaitsSince says that the last mark gets its since once the replies have left.
+	awaitsSince bool
+
+	// undelivered is the first command whose refusal has been Sent, and may not have left the machine.
+	undelivered uint64
+	// causedAt is when a command was last refused in its own right, or such a refusal Sent, and followedAt when a follower's was.
+	causedAt, followedAt time.Duration
+	// drained is the last command of the latest drain, which nothing follows.
+	drained uint64
+}
+
+// A Backlog is the input that the owner has not dispatched.
+type Backlog struct {
+	// IsEmpty says that there is none, not even the start of a request. The other fields are then unset.
+	IsEmpty bool
+	// End counts all the bytes that have reached the socket, read or not.
+	End uint64
+	// MayBlockClient says that the socket may be full, so that more input could have arrived had it been read.
+	MayBlockClient bool
+}
+
+// Arrive says that the owner has read input, which reached the socket no sooner than earliest.
+// MidRequest says that this continues earlier input.
+func (p *Pipeline) Arrive(now, earliest time.Duration, midRequest bool) {
+	if p.reading != caughtUp {
+		return
+	}
+	p.arrival = arrival{now, earliest}
+	isIdle := p.replies.head == nil
+	if isIdle {
+		p.movedAt = now
+	}
+	if midRequest || p.mode != Ordered {
+		return
+	}
+	if p.since == 0 || !broken.Rule("C4 later commands are not new") {
+		p.since = p.oldestUnseen()
+	}
+	if isIdle {
+		p.beginPipeline()
+	}
+}
+
+// oldestUnseen returns the number of the oldest command whose outcome the client can't know yet, which may be the next.
+func (p *Pipeline) oldestUnseen() uint64 {
+	if p.undelivered != 0 && (p.owner.HasDelivered() || broken.Rule("C4 a refusal counts as read once it is in the output")) {
+		p.undelivered = 0
+	}
+	oldest := p.count + 1
+	if p.undelivered != 0 {
+		oldest = p.undelivered
+	} else if head := p.replies.head; head != nil {
+		oldest = head.Number
+	}
+	return max(oldest, p.drained+1)
+}
+
+// Consume says that the next request begins at an offset in the connection's input.
+// A request that lies across a mark shows that its client was in the middle of writing, so what follows it counts as sent with it.
+func (p *Pipeline) Consume(offset uint64) {
+	for len(p.marks) > 0 && p.marks[0].offset <= offset {
+		m := p.marks[0]
+		p.marks, p.arrival = p.marks[1:], arrival{max(m.at, p.arrival.sentAt), m.at}
+		if m.offset == offset && m.since != 0 {
+			p.since = m.since
+		}
+	}
+}
+
+// BeforeSending must be called before replies are sent, since input that comes after them may be the client's answer.
+// HeldBack says that the owner has input which it could not dispatch. It reports whether replies may be sent.
+func (p *Pipeline) BeforeSending(now time.Duration, heldBack bool) bool {
+	p.now = now
+	if p.mode != Ordered || p.reading == caughtUp && !heldBack && !p.HasUnsentRefusal() {
+		return true
+	}
+	backlog := p.owner.Backlog()
+	if p.reading == draining {
+		isDone := backlog.IsEmpty && p.open.newest == nil
+		if !isDone && now < p.resumeAt && p.client == present {
+			return false
+		}
+		if p.causedAt, p.reading = now, behind; isDone {
+			p.drained = p.count
+		}
+	}
+	if backlog.IsEmpty || broken.Rule("C4 unread input counts as new") {
+		p.reading, p.marks = caughtUp, nil
+		return true
+	}
+	if p.reading == caughtUp {
+		p.reading, p.behindSince = behind, p.arrival.sentAt
+	}
+	if last := len(p.marks) - 1; last >= 0 && (p.marks[last].offset == backlog.End || last == mostMarks) {
+		p.marks = p.marks[:last]
+	}
+	p.marks, p.awaitsSince = append(p.marks, mark{offset: backlog.End, at: now}), !backlog.MayBlockClient
+	return true
+}
+
+// AfterSending must be called once replies have been sent. It begins a drain if one is needed.
+func (p *Pipeline) AfterSending() {
+	if p.awaitsSince {
+		p.awaitsSince, p.marks[len(p.marks)-1].since = false, p.oldestUnseen()
+	}
+	if p.followedAt != p.now || p.now-p.causedAt < longestChain {
+		return
+	}
+	goesOn := p.reading == behind || p.HasUnsentRefusal()
+	if goesOn && !broken.Rule("C4 a chain of refusals never ends") && p.mode == Ordered && p.client == present && p.blocker == nil && !p.declared.has(p.count+1) && p.owner.HasDelivered() {
+		p.reading, p.resumeAt = draining, p.now+longestChain
+	}
+}
+
+// IsDraining reports whether the owner must refuse all input, whatever pauses the pipeline. It may do so through AddToDrain.
+func (p *Pipeline) IsDraining() bool { return p.reading == draining }
+
+// StopForDrain is StopAll for a command that is refused in a drain.
+func (p *Pipeline) StopForDrain(c *Command) {
+	c.traits |= follower
+	p.StopAll(c)
+}
+
+// AddToRun numbers a command that is refused along with the one before it, which has been given to StopAll.
+// The reply of that one includes its refusal.
+func (p *Pipeline) AddToRun() {
+	p.count++
+	p.barrier.number, p.highest = p.count, p.count
+}
+
+// Declare says that the next so many commands are one pipeline. Each follows the refusals among them, however late it arrives.
+func (p *Pipeline) Declare(count uint64) { p.declared = span{p.count + 1, p.count + count} }
+
+// FollowTag says that the next command or block of a tagged connection follows those from a tag on. It reports false if no command has that.
+func (p *Pipeline) FollowTag(tag int64) bool {
+	if tag >= p.nextTag {
+		return false
+	}
+	p.since = p.count + 1 - uint64(p.nextTag-tag)
+	return true
+}
+
+// BeginRun has an EXEC that follows nothing name its MULTI, as the rest of its run will.
+func (p *Pipeline) BeginRun(exec *Command, multi uint64) {
+	if p.mode >= Runs && p.since == 0 {
+		p.since, exec.Since = multi, multi
+	}
+}
+
+// EndFollowing is called after each command or block. FollowTag covers only one.
+func (p *Pipeline) EndFollowing() {
+	if p.mode != Ordered {
+		p.since = 0
+	}
+}
+
+// SentAt returns when the client sent the next command, as far as is known.
+func (p *Pipeline) SentAt() time.Duration { return p.arrival.sentAt }
+
+// TimeBehind returns for how long the owner has had input that it could not dispatch.
+func (p *Pipeline) TimeBehind(now time.Duration) time.Duration {
+	if p.reading == caughtUp {
+		return 0
+	}
+	return now - p.behindSince
+}
