@@ -75,7 +75,7 @@ so one that gives its name had to send `READONLY` first. Since [L13](bugs/L13.md
 
 ## Read ports
 
-The spelling needed a test of the library's name for go-redis, failed under TLS with IPv4 addresses, and left phpredis with no replica at all. Told to read from replicas, phpredis 5.3.7 then sends each command to any other node: all its reads failed, and its scan found 451 of 600 keys with no error.
+The spelling needed a test of the library's name for go-redis, failed under TLS with IPv4 addresses, and left phpredis with no replica at all. Told to read from replicas, phpredis 5.3.7 then sends each command to any other node: all its reads failed, and its scan found 451 of 600 keys with no error. On a Valkey 9.1 cluster without replicas it does the same.
 
 | question | options | choice |
 | --- | --- | --- |

@@ -30,6 +30,8 @@ Ten booleans remain on a request, each independent of the others. What belongs t
 | berth, lookout | wait site, observer |
 | opener | ID carrier |
 
+**Cost.** None was measured. `BenchmarkSend` allocates nothing, and 3 million requests took 4.9, 5.1, 5.4 and 4.3 s of user CPU before, and 4.7, 5.3, 4.5 and 3.8 s after, in turns on a busy machine.
+
 **Kept.** The servers no longer make a push wait for the writes of its own partition, since that held up other clients. In the Go client the wait holds up only its own stream, and is exact, so it stays.
 
 ## The simulator
@@ -40,8 +42,9 @@ Ten booleans remain on a request, each independent of the others. What belongs t
 | Run the real server behind it | Not built. That needs sockets, so time could not be simulated |
 | **A model of the nodes, in `testing/synctest`** | Chosen. The shipped code runs unchanged, at about 90 seeds or 20,000 requests a second. A seed does not fix the driver's jitter or the order of goroutines |
 
-It catches each of twelve broken rules, eleven of them within 12 seeds. Without `TALLOW AGAIN` it took about 300.
-It has no blocks across slots, which `blocksim` covers, and no blocking commands, provisional pops or bulk connections.
+It catches each of twelve broken rules, most within a dozen seeds.
+It has no blocks across slots, which `blocksim` covers, and no blocking commands or provisional pops.
 
-**What it found.** Twice in about 8,000 seeds, a stream's write ran although the pop before it never did. Both were in doubt, and both callers were told so. The driver had resolved the pop on a new connection, and the old one's packets then arrived: the pop got `IDREUSED`, which stops nothing.
+**What it found.** [A delayed first attempt can run out of turn](bugs/late-first-attempt.md), which is open.
+And twice in about 8,000 seeds, a stream's write ran although the pop before it never did. Both were in doubt, and both callers were told so. The driver had resolved the pop on a new connection, and the old one's packets then arrived: the pop got `IDREUSED`, which stops nothing.
 Nothing is lost or repeated, so the check allows it. Fencing the later writes first would close it.

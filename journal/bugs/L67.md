@@ -15,4 +15,4 @@ A node that missed a flush, as in a pause or a cut, kept its cache for ever. It 
 
 **Limit.** A process that is paused or cut off during the flush can run the script until it is reached again. The script is the one that its client named.
 
-**Tests.** `TestGatewayRunsNoScriptThatWasFlushedElsewhere` and `TestFlushEndsOnceTheGatewaysHaveEmptiedTheirCaches`.
+**Tests.** `TestGatewayRunsNoScriptThatWasFlushedElsewhere`, `TestANodeThatMissedAFlushIsToldAgain` and `TestFlushEndsOnceTheGatewaysHaveEmptiedTheirCaches`.

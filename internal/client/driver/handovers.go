@@ -12,13 +12,12 @@ import (
 // in its partition, since a limit can stop one as late as when it is applied, and fails behind one that is stopped.
 // A node does that only for plain connections. A gateway does the waiting itself.
 
-// A dependency says how a request that hands over work stands to the earlier writes of its stream.
+// A dependency says how a request that hands over work stands to the earlier writes of its stream. Zero is none.
 type dependency uint8
 
 const (
-	independent dependency = iota
 	// awaitsWrite: it is sent only once the requests before it have their answers.
-	awaitsWrite
+	awaitsWrite dependency = iota + 1
 	// followsFailedWrite: a limit has stopped one of them, so it is never sent.
 	followsFailedWrite
 )

@@ -1,6 +1,7 @@
 package clientsim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,8 +24,9 @@ type call struct {
 	// stream is zero if the call has no order with any other.
 	stream, partition int
 	inBlock           bool
-	// isCalm says that it ran while nothing went wrong. forwarded says that it is a gateway's.
-	isCalm, forwarded bool
+	jobBytes          int
+	// forwarded says that it is a gateway's.
+	forwarded bool
 
 	began, ended time.Time
 	outcomes     int
@@ -55,7 +57,7 @@ func (c *call) outcome() outcome {
 
 func (c *call) command() driver.Command {
 	if c.name == "RPUSH" {
-		return driver.Command{c.name, c.key, "job"}
+		return driver.Command{c.name, c.key, make([]byte, c.jobBytes)}
 	}
 	return driver.Command{c.name, c.key}
 }
@@ -65,7 +67,7 @@ func (c *call) Receive(reply driver.Reply, err error) {
 	c.world.mu.Lock()
 	defer c.world.mu.Unlock()
 	c.place, _ = strconv.Atoi(strings.TrimSpace(string(reply[strings.LastIndexByte(string(reply), ':')+1:])))
-	c.ended, c.err, c.isCalm = time.Now(), err, c.isCalm && c.world.isCalm
+	c.ended, c.err = time.Now(), err
 	if c.outcomes++; c.outcomes == 1 {
 		close(c.done)
 	}
@@ -99,8 +101,9 @@ const bursts, longestBurst = 12, 10
 func (c *caller) newCall(stream int) *call {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	next := &call{world: c.world, stream: stream, isCalm: c.isCalm, began: time.Now(), done: make(chan struct{})}
+	next := &call{world: c.world, stream: stream, began: time.Now(), done: make(chan struct{})}
 	next.name = []string{"INCR", "INCR", "INCR", "INCR", "RPUSH", "LPOP", "GET", "LLEN"}[c.random.IntN(8)]
+	next.jobBytes = []int{1, 1, 1, 1, 1, 300, 70 << 10}[c.random.IntN(7)] // the largest goes on the bulk connection
 	next.key = fmt.Sprintf("{%c}%d", "ab"[c.random.IntN(partitionCount)], len(c.calls))
 	next.partition, c.calls = partitionOf(next.key), append(c.calls, next)
 	return next
@@ -111,11 +114,11 @@ func (c *caller) upTo(most time.Duration) time.Duration {
 }
 
 // givesUp reports whether to abandon a call early.
-func (c *caller) givesUp(next *call) bool { return !next.isCalm && c.random.IntN(12) == 0 }
+func (c *caller) givesUp() bool { return !c.isCalm && c.random.IntN(12) == 0 }
 
 func (c *caller) send(by driver.Caller, next *call) {
 	ctx := context.Background()
-	if c.givesUp(next) {
+	if c.givesUp() {
 		var cancel func()
 		ctx, cancel = context.WithCancel(ctx)
 		time.AfterFunc(c.upTo([]time.Duration{5 * time.Millisecond, time.Second}[c.random.IntN(2)]), cancel)
@@ -161,7 +164,7 @@ func (c *caller) forward() {
 		oldest := slices.IndexFunc(sent, func(earlier *call) bool { return earlier.outcomes == 0 })
 		c.mu.Unlock()
 		turn := turns.Turn{Refusals: refusals, Number: uint64(len(sent)), Since: uint64(oldest + 1)}
-		if c.send(stream.InTurn(turn), next); c.givesUp(next) {
+		if c.send(stream.InTurn(turn), next); c.givesUp() {
 			time.AfterFunc(c.upTo(timeout/2), func() { stream.ExpireTurns(clustermap.SlotOf(next.key), turn.Number) })
 		}
 	})
@@ -190,11 +193,17 @@ func (c *caller) retryUnderOwnID() {
 	for range 2 * bursts {
 		next := c.newCall(0)
 		by := c.client.Once(fmt.Sprintf("%d-%s", time.Now().UnixMilli(), next.key))
-		for {
+		for doubt := error(nil); ; {
 			ctx, cancel := context.WithTimeout(context.Background(), c.upTo(2*timeout))
 			reply, err := by.Do(ctx, next.command()...)
-			if cancel(); err == nil || errors.Is(err, driver.ErrClosed) {
-				next.Receive(reply, err)
+			if cancel(); errors.Is(err, driver.ErrUnknown) {
+				doubt = err
+			}
+			if err == nil {
+				next.Receive(reply, nil)
+				break
+			} else if errors.Is(err, driver.ErrClosed) {
+				next.Receive(nil, cmp.Or(doubt, err))
 				break
 			}
 			time.Sleep(c.upTo(100 * time.Millisecond))

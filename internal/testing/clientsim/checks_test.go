@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
+	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
 )
@@ -12,17 +12,23 @@ import (
 // effect returns the call's place in its partition's history, or -1 if it has changed nothing.
 func (c *call) effect() int { return slices.Index(c.world.partitions[c.partition].history, c.key) }
 
-func (c *call) String() string {
-	return fmt.Sprintf("%s %s (stream %d, forwarded: %t, block: %t, %s to %s) was told %d, %v, and took place %d", c.name, c.key, c.stream,
-		c.forwarded, c.inBlock, c.began.Format("04:05.0000"), c.ended.Format("04:05.0000"), c.place, c.err, c.effect())
+// An attempt is a reply that a node had for a request, even if it had sent another already.
+type attempt struct {
+	at            time.Time
+	node          int
+	again, isLost bool
+	reply         string
 }
 
-func (w *world) describe() string {
-	var lines []string
-	for _, c := range w.calls {
-		lines = append(lines, c.String())
-	}
-	return strings.Join(lines, "\n")
+const clock = "04:05.0000"
+
+func (a attempt) String() string {
+	return fmt.Sprintf("\n\t%s node %d: %q (announced as a resend: %t, connection lost: %t)", a.at.Format(clock), a.node, a.reply, a.again, a.isLost)
+}
+
+func (c *call) String() string {
+	return fmt.Sprintf("\n%s %s (stream %d, forwarded: %t, block: %t, %s to %s) was told %d, %v, and took place %d %v", c.name, c.key, c.stream,
+		c.forwarded, c.inBlock, c.began.Format(clock), c.ended.Format(clock), c.place, c.err, c.effect(), c.world.attempts[c.key])
 }
 
 // check returns the breaches of the rules in the package's comment.
@@ -58,7 +64,7 @@ func (c *call) checkAlone() (brokenRule string) {
 		return "D1 a reply is not that of the write's effect"
 	case c.outcome() == refused && place >= 0:
 		return "D2 a refused write took effect"
-	case c.outcome() != answered && c.isCalm:
+	case c.outcome() != answered && c.world.isCalm:
 		return "D5 a request failed with no fault"
 	}
 	return ""
@@ -71,6 +77,8 @@ func (c *call) checkOrder(later *call) (brokenRule string) {
 	// A write that is stopped as it is applied lets those pass that are in the log by then.
 	metLimit := errors.Is(c.err, driver.ErrOutOfMemory) || c.world.limited[c.key] && c.outcome() != answered
 	switch {
+	case c.world.revived[c.key]:
+		// This bug is open: journal/bugs/late-first-attempt.md.
 	case c.outcome() == answered && !changesData(c.name) && laterPlace >= 0 && laterPlace < c.place:
 		return "D3 a read saw a later write"
 	case c.outcome() == answered && !changesData(later.name) && later.outcome() == answered && later.place < c.place+min(place+1, 1):

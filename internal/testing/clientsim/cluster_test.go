@@ -211,11 +211,13 @@ func (p *partition) admit(r *request) {
 func (p *partition) refuse(r *request, reply string) {
 	if !r.answered {
 		r.link.refused[p.id] = max(r.link.refused[p.id], r.tag)
-		r.answer(reply)
 	}
+	r.answer(reply)
 }
 
 func (r *request) answer(reply string) {
+	l := r.link
+	l.world.attempts[r.key] = append(l.world.attempts[r.key], attempt{time.Now(), l.node, r.again, l.isBroken, reply})
 	if r.answered {
 		return
 	}
@@ -259,6 +261,11 @@ func (p *partition) apply(r *request) {
 		return
 	case r.again && p.limited[r.id+r.key] || r.name == "INCR" && w.strikes(lateLimit):
 		p.limited[r.id+r.key], w.limited[r.key] = true, true
+		w.limitedAgain[r.key] = w.limitedAgain[r.key] || r.again
+		if l := r.link; w.random.IntN(4) == 0 { // the hard case is that the driver never hears of it
+			l.down = latest(l.down, time.Now().Add(w.span()))
+			w.at(l.down, l.reset)
+		}
 		p.refuse(r, errFull)
 		return
 	}
@@ -271,6 +278,7 @@ func (p *partition) apply(r *request) {
 	}
 	if changesData(r.name) {
 		p.history = append(p.history, r.key)
+		w.revived[r.key] = w.limitedAgain[r.key]
 	}
 	if r.id != "" {
 		p.replies[r.id+r.key] = storedReply{r.name, reply}

@@ -42,14 +42,17 @@ type world struct {
 	partitions  [partitionCount]*partition
 	version     clustermap.Version
 	watches     []func()
-	// limited has the keys of the writes that a limit has stopped as they were applied.
-	limited map[string]bool
+	// limited has the keys of the writes that a limit has stopped as they were applied, and limitedAgain those where
+	// that was an announced resend. revived has those that their delayed first attempt has run afterwards.
+	limited, limitedAgain, revived map[string]bool
 	// fenced has those of the pops whose request IDs the driver has used up.
 	fenced map[string]bool
 
 	client *driver.Client
 	hasIDs bool
 	calls  []*call
+	// attempts has what became of each request at the nodes, by its key.
+	attempts map[string][]attempt
 }
 
 // at runs an event under the mutex.
@@ -87,19 +90,22 @@ func (w *world) causeFault() {
 		p.lastCommit = latest(p.lastCommit, until)
 	case len(w.links) == 0:
 	default:
-		l := w.links[w.random.IntN(len(w.links))]
-		if kind == 3 {
+		switch l := w.links[w.random.IntN(len(w.links))]; kind {
+		case 3:
 			l.down = latest(l.down, until)
-		} else if kind == 4 {
+		case 4:
 			l.up = latest(l.up, until)
-		} else {
+		default:
 			l.reset()
 		}
 	}
 }
 
 func newWorld(seed uint64) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), version: 1, limited: map[string]bool{}, fenced: map[string]bool{}, isCalm: seed%16 == 15, hasIDs: seed%8 != 3}
+	w := &world{
+		random: rand.New(rand.NewPCG(seed, 0)), isCalm: seed%16 == 15, hasIDs: seed%8 != 3, version: 1, attempts: map[string][]attempt{},
+		limited: map[string]bool{}, limitedAgain: map[string]bool{}, revived: map[string]bool{}, fenced: map[string]bool{},
+	}
 	for id := range w.partitions {
 		w.partitions[id] = &partition{id: id, primary: id, replies: map[string]storedReply{}, limited: map[string]bool{}}
 	}
@@ -128,11 +134,14 @@ func (w *world) run(t *testing.T) []string {
 		if w.random.IntN(4) == 0 { // so that most faults have ended
 			pause += w.span()
 		}
+		closes := !w.isCalm && w.random.IntN(200) == 0
 		w.mu.Unlock()
-		time.Sleep(pause)
+		if time.Sleep(pause); closes {
+			_ = w.client.Close()
+		}
 	}
 	w.mu.Lock()
-	w.isCalm = true
+	w.rarity = [requestFaults]int{}
 	w.mu.Unlock()
 	time.Sleep(10 * time.Minute) // for every late packet and commit, and the driver's longest wait
 	w.mu.Lock()
@@ -152,7 +161,7 @@ func TestSeeds(t *testing.T) {
 		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			w := newWorld(seed)
 			if violations := w.run(t); len(violations) > 0 {
-				t.Fatalf("seed %d: %s\n%s", seed, violations[0], w.describe())
+				t.Fatalf("seed %d: %s", seed, violations[0])
 			}
 			for _, c := range w.calls {
 				outcomes[c.outcome()]++

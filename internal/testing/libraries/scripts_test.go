@@ -98,6 +98,29 @@ func TestLoadedScriptIsKnownEverywhere(t *testing.T) {
 	runEverywhere(uninformed)
 }
 
+func TestANodeThatMissedAFlushIsToldAgain(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	source, digest := counter("flushed")
+	absent, other := plain(t, cluster.Nodes[0]), plain(t, cluster.Nodes[1])
+	expect(t, absent, digest, "SCRIPT", "LOAD", source)
+	cluster.Nodes[0].Pause()
+	testcluster.Eventually(t, func() error { // so that the flush passes it over
+		if nodes, err := other.ClusterNodes(t.Context()).Result(); !strings.Contains(nodes, "fail") {
+			return errors.Join(err, errors.New("the node does not count as down"))
+		}
+		return nil
+	})
+	testcluster.Eventually(t, func() error { return other.ScriptFlush(t.Context()).Err() })
+	cluster.Nodes[0].Resume()
+	testcluster.Eventually(t, func() error {
+		if known, err := absent.ScriptExists(t.Context(), digest).Result(); err != nil || known[0] {
+			return errors.Join(err, errors.New("the node still has the script"))
+		}
+		return nil
+	})
+}
+
 func TestScriptsThroughEveryWayIn(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
