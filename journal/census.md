@@ -77,6 +77,6 @@ Each of the first two has the inputs of a run that must serve, as in [L8](bugs/L
 
 The second would close if a quorum fell only once three machines knew. But two machines are promised to serve after `tallow copies 3`, and to force that instead leads to the first row.
 
-A rollback with memory is still missed if it undoes under 5 s, or if no controller's clock is set and the leader changes before it hears a node. A version that the leader issues before it notices may also repeat one that it has forgotten. Neither has a test.
+A rollback with memory is still missed if it undoes under 5 s. [L7](bugs/L7-controllers.md) has the proofs for all three, and the one case that could be noticed in time and is not.
 
 A map below level 5 has the old rules.

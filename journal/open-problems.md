@@ -70,7 +70,7 @@ Two rules that a change can break without any compiler error: every path that wr
 
 | bug | what would close it |
 | --- | --- |
-| A rollback is missed after the only peer that knew better has restarted | Save peers' marks, and let a late one revoke a folder's standing: [L7](bugs/L7-replicas.md#what-the-proofs-leave-out-open) |
+| Controllers that are rolled back with their memory repeat a version before they notice | Name each map by a hash of the changes that led to it: [L7](bugs/L7-controllers.md#versions-that-are-issued-unawares) |
 | A block's unsent message dies with its primary, just as the successor restarts | Log how far messages have been published: [M21](bugs/M21.md) |
 | A new node revives no partition, where two machines failed one after the other | [L8](bugs/L8.md) |
 | A shared commit can lose 64 pops | [Released replies](released-replies.md) |

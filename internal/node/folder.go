@@ -27,6 +27,7 @@ import (
 //	map        a recent cluster map, and which process saved it
 //	time       the cluster's time, as last noted
 //	lock       held while a node runs
+//	peers      how far the peers' logs had got, when the node last heard no controller
 //	crash      the trace of the last run, if it panicked
 //	halted     the partitions whose changes the last run panicked in saving
 //	log/       the shared log
@@ -34,17 +35,18 @@ import (
 //	salvage/   a store that is being made from a damaged one
 //	damaged/   each log and store that was found damaged, with the time
 const (
-	identityFile = "node.json"
-	identityCopy = "node.copy"
-	mapFile      = "map"
-	timeFile     = "time"
-	lockFile     = "lock"
-	crashFile    = "crash"
-	haltedFile   = "halted"
-	logDir       = "log"
-	storeDir     = "store"
-	salvageDir   = "salvage"
-	damagedDir   = "damaged"
+	identityFile  = "node.json"
+	identityCopy  = "node.copy"
+	mapFile       = "map"
+	timeFile      = "time"
+	peerMarksFile = "peers"
+	lockFile      = "lock"
+	crashFile     = "crash"
+	haltedFile    = "halted"
+	logDir        = "log"
+	storeDir      = "store"
+	salvageDir    = "salvage"
+	damagedDir    = "damaged"
 )
 
 // Format 3 differs from format 2 only in that releases without feature level 5 refuse it, before they change anything.

@@ -171,7 +171,8 @@ func (n *Node) register(ctx context.Context, ended clustermap.Incarnation) (*clu
 		Level: clustermap.NewestLevel, Build: c.Server.Version,
 		Name: c.Name, Machine: c.Machine, Zone: c.Zone, ClientAddr: c.ClientAddr, ReadPort: c.readPort(), PeerAddr: c.PeerAddr, Memory: c.Memory,
 		Access: c.access(), Cores: n.cores, Ended: ended, GivenUp: n.wasGivenUp(), Recoveries: n.saved.recoveries, Unmarked: !n.mark.Exact,
-		Process: clustermap.Process{Boot: self.Boot, PIDSpace: self.PIDSpace, PID: self.PID, Started: self.Started},
+		PeerMarks: n.loadPeerMarks(),
+		Process:   clustermap.Process{Boot: self.Boot, PIDSpace: self.PIDSpace, PID: self.PID, Started: self.Started},
 	}
 	registration.Recall(saved)
 	session, welcome, err := controller.Register(ctx, controller.SessionConfig{
@@ -246,6 +247,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 	n.tasks.Go(func() { n.auditor.auditOldHashes(life, n.config.AuditInterval) })
 	n.tasks.Go(func() { n.followSlowLogSettings(life) })
 	n.tasks.Go(func() { n.keepMapSaved(life) })
+	n.tasks.Go(func() { n.keepPeerMarksSaved(life) })
 	n.tasks.Go(func() { n.keepUsersCurrent(life) })
 	n.tasks.Go(func() { n.freeSpaceAside(life) })
 	n.tasks.Go(func() {

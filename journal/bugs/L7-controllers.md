@@ -16,6 +16,22 @@
 **Cost.** None in speed. For the second row, a restart of all controllers with two machines missing holds the partitions that either led.
 For the third, a whole restart on suspect controllers' folders holds the partitions of any node that is down. For the fifth, a rebuild with two lost folders holds every partition that had a replica on either, and all of them if the saved maps were behind.
 
+## Versions that are issued unawares
+
+Controllers that are rolled back with their memory and their clocks learn of it from a node's time. That failed in two ways if they elected a leader first.
+
+| cause | fix, from level 6 |
+| --- | --- |
+| Only the old leader knew what the cluster's time should be | It tells the others in each presence, and a successor compares with that until it has its own |
+| A new leader issues two versions before it hears anybody. A node that had taken the same numbers in the forgotten history then passed for a witness | Until a leader has answered some node, a sleep that it finds puts its versions so far among those that are skipped |
+
+The second was found by the first one's scenario, at seed 16. The first attempt at it disowned every version that no node had reported. But a leader that was only frozen has sent those to live nodes, and a plain freeze then forced a rebuild.
+
+**Test.** The scenario `controllers_elect_a_leader_right_after_a_rollback_of_their_clocks`.
+
+**Open.** The old leader may stay, and change the map on its own timers before any node reaches it, as by calling nodes down. It can't disown those versions, for the reason above. That has no test.
+A map's stamp would have to be a hash of the changes that led to it.
+
 ## What no design can notice
 
 In each case the last step has the same inputs in X as in Y, since every machine that took part in X's extra steps is down, emptied or rolled back by then. Y must serve, so X does, and loses the writes of those steps.

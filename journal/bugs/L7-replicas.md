@@ -46,11 +46,13 @@ A wait does not help, since the pair must serve for as long as the outage lasts.
 
 **Test.** `TestLimitCopiesWithTheSameHardwareIDServeBesideAPairThatIsCutOff`.
 
-## What the proofs leave out: open
+## A peer that has restarted
 
-They show that no design survives these kinds of fault. They don't show that Tallow notices every instance that could be noticed, and two are known that it misses. Neither has a test.
+The first proof does not cover a peer that had heard the holders' marks, and then restarted before any controller was back. It had kept them only in memory.
 
-| case | what would close it |
-| --- | --- |
-| A peer has heard the holders' marks, and restarts before any controller has. It kept them only in memory | Save them with its map, and send them in its registration. A holder may have registered first, so a late mark must also be able to take a folder's standing away while its partitions are still held |
-| Controllers are rolled back with their memory by over 5 s, their clocks stay behind, and the leader changes before it hears a node. A node's time would show it, but [only the same leader can compare](../census.md#controllers-that-are-rolled-back-with-their-memory) | Let followers keep the leader's reading of the cluster's time |
+**Fix.** From level 6, a node that hears no controller saves its peers' marks each second, and sends them with its next registration.
+
+**What is left.** The peer must register before the holders do, or within a new leader's first second. A partition can't wait for it, since one machine may be lost for good (P2).
+A mark that comes after the holders' registrations, but before their partition goes on, could still be used, and is not. That would only move the deadline, by the time of one failover.
+
+**Tests.** The scenario `peer_that_knows_of_a_rollback_of_both_holders_restarts`, and `TestPeerThatHasRestartedExposesARollbackOfBothHolders` on real processes.

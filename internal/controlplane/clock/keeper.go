@@ -87,16 +87,35 @@ func (k *Keeper) Answer(now time.Time, m *clustermap.Map, reading control.ClockR
 	return told
 }
 
-// Behind returns how far the keeper's time is behind the one that a node keeps or remembers, if both have one.
-func (k *Keeper) Behind(now time.Time, reading control.ClockReading) (_ time.Duration, known bool) {
+// An Anchor ties the cluster's time to one controller's monotonic clock. It only serves to show that the controller has missed some time.
+type Anchor struct {
+	Epoch clustermap.Version
+	// Time is in Unix milliseconds, at the instant At. It is zero if there is none.
+	Time int64
+	At   time.Time
+}
+
+// TimeAt returns the cluster's time at an instant, or zero.
+func (a Anchor) TimeAt(now time.Time) int64 {
+	if a.Time == 0 {
+		return 0
+	}
+	return a.Time + now.Sub(a.At).Milliseconds()
+}
+
+// Anchor returns the keeper's time.
+func (k *Keeper) Anchor() Anchor { return Anchor{k.epoch, k.offset, k.started} }
+
+// Behind returns how far the anchor's time is behind the one that a node keeps or remembers, if both have one.
+func (a Anchor) Behind(now time.Time, reading control.ClockReading) (_ time.Duration, known bool) {
 	epoch, kept := reading.Epoch, reading.Kept
 	if kept == 0 {
 		epoch, kept = reading.Memory.Epoch, max(reading.Memory.Last, reading.Memory.Now)
 	}
-	if k.offset == 0 || epoch != k.epoch {
+	if a.Time == 0 || epoch != a.Epoch {
 		return 0, false
 	}
-	return time.Duration(max(kept-k.offset-k.elapsed(now), 0)) * time.Millisecond, true
+	return time.Duration(max(kept-a.TimeAt(now), 0)) * time.Millisecond, true
 }
 
 // step returns how far most machines' clocks have moved from the cluster's time.

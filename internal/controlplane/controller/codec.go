@@ -7,6 +7,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/repl/peer"
 	"lanternfall.example/tallow/internal/sys/host"
 )
@@ -85,4 +86,13 @@ func EncodeMap(m SavedMap) []byte { return seal(m) }
 func DecodeMap(data []byte) (m SavedMap, err error) {
 	err = unseal(data, &m)
 	return m, err
+}
+
+// EncodePeerMarks returns the form in which a node saves them.
+func EncodePeerMarks(marks []control.PeerMark) []byte { return seal(marks) }
+
+// DecodePeerMarks reads what EncodePeerMarks returned, and notices damage.
+func DecodePeerMarks(data []byte) (marks []control.PeerMark, err error) {
+	err = unseal(data, &marks)
+	return marks, err
 }

@@ -129,6 +129,7 @@ func (c *Core) announce() {
 	if c.group == nil {
 		presence.Folder = new(c.folder())
 	}
+	c.tellTime(&presence)
 	c.announced, c.nextPresence = presence, c.now.Add(presenceInterval)
 	for seat := range Seat(len(c.seats)) {
 		if seat != c.config.Seat {
@@ -149,6 +150,9 @@ func (c *Core) hearPresence(m *Message) {
 		c.config.Logger.Error("ignoring a controller whose data folder is from another cluster", "address", c.config.Addresses[seat])
 	}
 	w.Presence, w.group, w.heard, w.foreign = *m.Presence, m.Group, c.now, foreign
+	if c.group != nil && m.Group == c.group.id {
+		c.hearTime(m.Presence)
+	}
 	if m.Detour == nil {
 		w.heardDirectly = c.now
 	}

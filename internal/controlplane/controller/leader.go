@@ -30,6 +30,8 @@ type leader struct {
 	inFlight  *failover.Command
 	orders    []pendingOrder // the first is in flight if inFlight has an Order
 
+	// unsentAfter is the version with which it began to lead, for as long as it has answered no node.
+	unsentAfter clustermap.Version
 	// behind has how far the keeper was behind each node at its last report.
 	behind map[clustermap.NodeID]time.Duration
 
@@ -47,6 +49,7 @@ func (c *Core) startLeading(term uint64) {
 	c.config.Logger.Info("leading the controllers", "term", term, "map_version", c.state.Map.Version)
 	c.group.reconfiguring = false
 	c.leader = &leader{core: c, term: term, publisher: publisher{core: c}, behind: make(map[clustermap.NodeID]time.Duration)}
+	c.leader.unsentAfter = c.state.Map.Version
 	c.leader.startWatching()
 }
 
@@ -88,7 +91,7 @@ func (l *leader) fromNode(link *nodeLink, m *NodeMessage) {
 	case m.Registration != nil:
 		l.rebuilder.Expect(m.Registration.Name, m.Registration.Stamp())
 		claimed := l.rebuilder.Claim(now, m.Registration.Stamp())
-		if !claimed && !l.rebuilder.Lost(now) && !l.overtaken(m) {
+		if !claimed && !l.rebuilder.Lost(now) && !l.overtaken(m) && l.mayAnswer() {
 			l.register(link, *m.Registration)
 		}
 	case m.Report != nil:
@@ -101,7 +104,9 @@ func (l *leader) hearReport(link *nodeLink, m *NodeMessage) {
 	now, own := l.core.now, l.core.state.Map
 	switch {
 	case own.History().Contains(m.Has):
-		l.compareTime(m.Report)
+		if l.compareTime(m.Report); !l.mayAnswer() {
+			return // it will report again
+		}
 		l.director.Hear(now, m.Report)
 		l.keeper.Hear(now, own, m.Report)
 		l.publisher.heard(link, m.Report)
@@ -157,7 +162,11 @@ func (l *leader) next() *failover.Command {
 	case !m.Created():
 		c.sleep.wokeAt = time.Time{}
 	case !c.sleep.wokeAt.IsZero():
-		return &failover.Command{WokeAt: c.now.Unix()}
+		command := &failover.Command{WokeAt: c.now.Unix()}
+		if m.Level >= clustermap.Level6 {
+			command.Taken = l.unsentAfter
+		}
+		return command
 	}
 	l.director.ControllersLevel = c.commonLevel()
 	command := l.director.Next(c.now)
@@ -215,7 +224,7 @@ func (l *leader) applied(before *clustermap.Map, outcome failover.Outcome) {
 	}
 	if command.WokeAt != 0 {
 		c.config.Logger.Warn("this controller was suspended or rolled back, so each partition is held until its nodes have confirmed the map")
-		c.sleep.wokeAt = time.Time{}
+		c.sleep, l.unsentAfter = sleep{ranAt: c.sleep.ranAt}, 0
 		l.director.AskAgain(c.now)
 		l.keeper = clock.NewKeeper(c.now, c.state.Map)
 	}

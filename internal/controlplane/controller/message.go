@@ -38,6 +38,9 @@ type Presence struct {
 	// Zone and CertificateExpires are those of the sender's [CoreConfig].
 	Zone               string `cbor:",omitempty"`
 	CertificateExpires int64  `cbor:",omitempty"`
+	// Time, from a leader, is the cluster's in Unix milliseconds, and ClockEpoch is its epoch. Both are zero below Level6.
+	ClockEpoch clustermap.Version `cbor:",omitempty"`
+	Time       int64              `cbor:",omitempty"`
 	// Term and Folder describe an outsider's disk.
 	Term   uint64
 	Folder *Folder `cbor:",omitempty"`

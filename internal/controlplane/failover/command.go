@@ -17,8 +17,10 @@ type Command struct {
 	Level clustermap.Level `cbor:",omitempty"`
 	// Founding begins an era, or a new leader's part of one.
 	Founding *Founding `cbor:",omitempty"`
-	// WokeAt is when the leader found that it had slept, in Unix seconds. A command that has it has nothing else.
+	// WokeAt is when the leader found that it had slept, in Unix seconds. A command that has it has nothing else but Taken.
 	WokeAt int64 `cbor:",omitempty"`
+	// Taken, if set, is the last version that the leader can have sent to a node. Later ones may repeat forgotten ones. It needs Level6.
+	Taken clustermap.Version `cbor:",omitempty"`
 	// Rebuilt replaces the whole state. A command that has it has nothing else.
 	Rebuilt *State `cbor:",omitempty"`
 	// NodeEra and NodeHas name a map that a node reported and the leader lacked.

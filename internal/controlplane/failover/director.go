@@ -123,6 +123,10 @@ func (d *Director) Register(now time.Time, r control.Registration) error {
 		d.Overtaken(r.Stamp())
 		return nil
 	}
+	if r.Cluster == d.state.Map.Cluster && !broken.Rule("R7 a peer that restarts forgets the marks that it has heard") {
+		each(r.PeerMarks, d.hearPeerMark)
+	}
+	r.PeerMarks = nil
 	if d.awaitsPeers(r) && !broken.Rule("R7 a new leader admits a node before it has heard the peers") {
 		return nil // it asks again
 	}

@@ -43,9 +43,13 @@ func (e *edit) addEras(eras ...clustermap.Era) {
 	callRoll(m, e.LastIncarnation)
 }
 
-// resumeEra is for controllers that may have gone on from this very state before.
-func (e *edit) resumeEra(unixSeconds int64) {
+// resumeEra is for controllers that may have gone on from this very state before. The versions after taken count as skipped,
+// so a node that has one of them from the forgotten history shows these controllers to be out of date.
+func (e *edit) resumeEra(unixSeconds int64, taken clustermap.Version) {
 	eras := leapVersions(e.before, e.before.Version, e.before.Stamp().Era, unixSeconds)
+	if known := e.before.Eras; taken != 0 && len(known) > 0 && !broken.Rule("R15 versions that were issued unawares stay in the history") {
+		eras[0].From = min(eras[0].From, max(taken, known[len(known)-1].From)+1)
+	}
 	e.changeMap().Version = eras[1].From
 	e.addEras(eras...)
 	e.Doubt(false)

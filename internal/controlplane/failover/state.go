@@ -96,7 +96,7 @@ func (s *State) Apply(command *Command) Outcome {
 		e.beginEra(command.Founding)
 	}
 	if command.WokeAt != 0 {
-		e.resumeEra(command.WokeAt)
+		e.resumeEra(command.WokeAt, command.Taken)
 	}
 	if command.Level > s.Map.Level {
 		e.changeMap().Level = command.Level

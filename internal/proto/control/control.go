@@ -39,6 +39,8 @@ type Registration struct {
 	GivenUp bool `cbor:",omitempty"`
 	// Unmarked says that the folder had no exact mark, as after a reboot.
 	Unmarked bool `cbor:",omitempty"`
+	// PeerMarks are those that an earlier process on the folder saved while it heard no controller. The leader does not log them.
+	PeerMarks []PeerMark `cbor:",omitempty"`
 	// Recoveries are those that the marks show, whatever has become of the folder.
 	Recoveries clustermap.Recoveries `cbor:",omitzero"`
 	// Process lacks its incarnation.

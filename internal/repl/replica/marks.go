@@ -17,9 +17,16 @@ func (h *Host) tellMark(p *peer) {
 	}
 }
 
-func (h *Host) marksOfSuspects() (marks []control.PeerMark) {
+// PeerMarks returns the last mark of every peer. While no controller records them, the node should save them for its next start.
+func (h *Host) PeerMarks() []control.PeerMark { return h.marksOf(func(*peer) bool { return true }) }
+
+func (h *Host) marksOfSuspects() []control.PeerMark {
+	return h.marksOf(func(p *peer) bool { return p.suspected })
+}
+
+func (h *Host) marksOf(isWanted func(*peer) bool) (marks []control.PeerMark) {
 	for _, p := range h.peers {
-		if p.suspected && p.mark != 0 {
+		if p.mark != 0 && isWanted(p) {
 			marks = append(marks, control.PeerMark{Member: p.member, Durable: p.mark})
 		}
 	}

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/tools/admin"
 )
 
 // loseMarks has a process next start as on a machine that has never run it.
@@ -68,6 +71,44 @@ func TestLimitBothHoldersAreRolledBackWithTheirMarks(t *testing.T) {
 	r.loseMarks(backup)
 	r.StartAll()
 	knownbug.ExpectLimit(t, r.staleBoard())
+}
+
+// The third node is rolled back too, all but its peers' marks, so it stands for a peer that has none of the partition.
+func TestPeerThatHasRestartedExposesARollbackOfBothHolders(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, testcluster.Options{Partitions: 1})
+	r.client = r.newClient()
+	r.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
+	r.expect("+OK", "SET", board, "old")
+	primary, backup, peer := r.replicas(board)
+	for _, p := range r.Controllers {
+		p.Kill()
+	}
+	var rollBacks []func()
+	for _, node := range r.Nodes {
+		rollBacks = append(rollBacks, r.saveDiskInPlace(node))
+	}
+	file, versions := peer.Dir+"/peers", []string{""}
+	r.await("the marks have been saved three times", func() bool {
+		r.expect("+OK", "SET", board, "new")
+		marks, _ := os.ReadFile(file) // it may not exist yet
+		versions = slices.Compact(append(versions, string(marks)))
+		return len(versions) > 3
+	})
+	for i, node := range r.Nodes {
+		rollBacks[i]()
+		r.loseMarks(node)
+	}
+	r.must(os.WriteFile(file, []byte(versions[3]), 0o600))
+	startAll(r.Controllers...)
+	peer.Start()
+	r.await("the peer has registered", func() bool {
+		reply, _ := ask(peer, testcluster.Patience, "CLUSTER", "INFO")
+		return strings.Contains(reply.Text(), "cluster_state")
+	})
+	startAll(primary, backup)
+	r.awaitRecoveryAdvice()
+	r.expectNoService(peer, "GET", board)
 }
 
 func TestLimitCopiesWithTheSameHardwareIDServeBesideAPairThatIsCutOff(t *testing.T) {

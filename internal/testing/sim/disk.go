@@ -12,14 +12,15 @@ import (
 
 // disk is what a node's data folder would hold after a crash.
 type disk struct {
-	id       uint64
-	path     host.Path
-	lock     host.File
-	saved    *clustermap.Map
-	savedBy  host.Process
-	timeNote timeNote
-	log      logImage
-	data     []partitionData
+	id        uint64
+	path      host.Path
+	lock      host.File
+	saved     *clustermap.Map
+	savedBy   host.Process
+	timeNote  timeNote
+	peerMarks []control.PeerMark
+	log       logImage
+	data      []partitionData
 }
 
 func (w *world) newDisk() *disk {
@@ -33,7 +34,7 @@ func (w *world) newDisk() *disk {
 }
 
 func (d *disk) clone() *disk {
-	return &disk{id: d.id, path: d.path, lock: d.lock, saved: d.saved, savedBy: d.savedBy, timeNote: d.timeNote, log: d.log.clone(), data: slices.Clone(d.data)}
+	return &disk{id: d.id, path: d.path, lock: d.lock, saved: d.saved, savedBy: d.savedBy, timeNote: d.timeNote, peerMarks: d.peerMarks, log: d.log.clone(), data: slices.Clone(d.data)}
 }
 
 // holds reports whether a restart would find a committed entry, in the log or in the data.

@@ -13,8 +13,17 @@ import (
 // In these scripts the controllers forget something that a census goes by.
 
 var forgottenScenarios = []scenario{
-	{"controllers_are_rolled_back_with_their_memory", func(s script) { s.rollBackMemory(true) }},
-	{"controllers_are_rolled_back_with_their_clocks", func(s script) { s.rollBackMemory(false) }},
+	{"controllers_are_rolled_back_with_their_memory", func(s script) { s.rollBackMemory(true, 0, func() {}) }},
+	{"controllers_are_rolled_back_with_their_clocks", func(s script) { s.rollBackMemory(false, 0, func() {}) }},
+	{"controllers_elect_a_leader_right_after_a_rollback_of_their_clocks", func(s script) {
+		s.rollBackMemory(false, time.Second, func() {
+			for _, seat := range s.seats {
+				if seat.member.core.Role() == controller.Leader {
+					seat.member.crash()
+				}
+			}
+		})
+	}},
 	{"primary_dies_while_the_controllers_sleep", func(s script) {
 		s.awaitNewestLevel()
 		last := s.write(20)
@@ -53,6 +62,25 @@ var forgottenScenarios = []scenario{
 		s.startControllers()
 		s.pass(5 * time.Second)
 		mend()
+		s.expectRefusal()
+		s.force()
+	}},
+	{"peer_that_knows_of_a_rollback_of_both_holders_restarts", func(s script) {
+		s.awaitNewestLevel()
+		s.crashControllers()
+		s.pass(time.Second)
+		old := map[*instance]*disk{s.a: s.a.folder.clone(), s.b: s.b.folder.clone(), s.c: s.c.folder.clone()}
+		s.write(20)
+		s.pass(2 * time.Second)
+		old[s.c].peerMarks = s.c.folder.peerMarks // as if it had been too far behind to get the entries
+		for _, inst := range []*instance{s.a, s.b, s.c} {
+			s.swapDisk(inst, old[inst])
+			inst.marks = nil
+			s.startNode(inst)
+		}
+		s.pass(2 * time.Second)
+		s.startControllers()
+		s.pass(5 * time.Second)
 		s.expectRefusal()
 		s.force()
 	}},
@@ -219,11 +247,14 @@ func (s script) forgetSixthNode(disks func(*seat) controller.Stored) {
 }
 
 // rollBackMemory takes the snapshots of the controllers from a second run of the same seed, which stops early.
-func (s script) rollBackMemory(clocksAreSet bool) {
+// They miss 5 s and extra. A new leader may first hear reports that have waited for it, and so show less.
+func (s script) rollBackMemory(clocksAreSet bool, extra time.Duration, then func()) {
+	settle := func(s script) { s.awaitNewestLevel(); s.pass(time.Second) }
 	twin := newWorld(s.seed, Coverage{}, nil)
-	_ = playScript(twin, fourMachines, func(s script) { s.awaitNewestLevel(); s.expect(false, "the twin goes on") })
-	s.awaitNewestLevel()
+	_ = playScript(twin, fourMachines, func(s script) { settle(s); s.expect(false, "the twin goes on") })
+	settle(s)
 	last := s.goOnUnseen([]*instance{s.a, s.d}, oldStore, s.moveToD)
+	s.pass(extra)
 	s.maps.latest, s.maps.digests = twin.maps.latest, twin.maps.digests
 	for i, seat := range s.seats {
 		seat.member = twin.seats[i].member
@@ -233,6 +264,7 @@ func (s script) rollBackMemory(clocksAreSet bool) {
 		}
 		s.repeat(&seat.member.process, 5*controller.TickInterval, func() {})
 	}
+	then()
 	s.expectLastWriteOnceHealed(last)
 }
 

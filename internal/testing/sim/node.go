@@ -97,7 +97,7 @@ func (w *world) startNode(inst *instance) {
 	registration := control.Registration{
 		Level: clustermap.NewestLevel, Cluster: n.disk.saved.Cluster, Ended: ended, Unmarked: unmarked, Recoveries: n.marks.recoveries[n.disk.path],
 		Boot: w.random.Uint64(), Disk: n.disk.id, Durable: n.disk.log.mark, Seen: n.disk.log.noted,
-		Name: inst.name(), Machine: n.machine.name(), Zone: n.machine.zone,
+		Name: inst.name(), Machine: n.machine.name(), Zone: n.machine.zone, PeerMarks: n.disk.peerMarks,
 	}
 	registration.Recall(n.disk.saved)
 	n.openSession(registration)
@@ -117,9 +117,19 @@ func (n *node) serve(self clustermap.Member, first *clustermap.Map) {
 		n.host.Tick(n.clockOf(n.machine).UnixMilli(), n.log.stalled())
 		n.noteTime()
 	})
-	n.repeat(&n.process, 500*time.Millisecond, n.reportUsage)
+	n.repeat(&n.process, 500*time.Millisecond, func() {
+		n.reportUsage()
+		n.savePeerMarks()
+	})
 	n.repeat(&n.process, vitals.Period, n.examine)
 	n.hintPeers(n.host.LinkUp, (*serve.Host).LinkUp)
+}
+
+// savePeerMarks does so even while the controllers are heard, which gives a stale mark more chances to do harm.
+func (n *node) savePeerMarks() {
+	if marks := n.host.PeerMarks(); len(marks) > 0 && n.clusterMap.Level >= clustermap.Level6 {
+		n.disk.peerMarks = marks
+	}
 }
 
 // reportUsage gives the planner partitions of different sizes and loads.
