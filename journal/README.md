@@ -22,6 +22,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [faults-during-repairs](faults-during-repairs.md): A long silence is not counted against a link's quality, which had slowed the next failover.
 - [panics](panics.md): A replica stops before an entry that panics, and goes on logging.
 - [feature-level](feature-level.md): Changes of behaviour wait for a level that travels in the log.
+- [one-release-back](one-release-back.md): A cluster rolls only from the last release. Older data replays by its own rules, which recorded logs pin down.
 
 ## Controllers, folders and time
 

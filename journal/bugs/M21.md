@@ -1,5 +1,7 @@
 # M21: a message could be lost silently, or repeated
 
+**The part about hubs of release 0.3 is gone.** [No cluster serves below level 5](../one-release-back.md), so no relay meets one.
+
 **Found by** reasoning about [message-majorities](../message-majorities.md). Only the form with release 0.3 has shown on real processes: a roll from c65b260 under load missed 20 of about 147,000 deliveries.
 All forms but [the last](#a-message-that-only-a-dead-primary-knew-to-be-unsent-open) are fixed.
 

@@ -12,4 +12,4 @@ I weighed a way that needs no level: finish the draft, and move it with a second
 
 **Cost.** Below level 5 the command restores a value that expires only with `--prefix` ([T22](T22.md)).
 
-**Tests.** `TestKeyWhoseOldValueExpiresAtTheQuestionIsKept`, `TestExpiringValueReplacesNoKeyBelowLevel5`.
+**Tests.** `TestKeyWhoseOldValueExpiresAtTheQuestionIsKept`.

@@ -1,5 +1,7 @@
 # T27: a grant during the upgrade erased its user
 
+**Superseded.** No node of release 0.3 can be in a cluster now. `TestUsersSurviveAMixedCluster` tests the same against [the last release](../one-release-back.md).
+
 **Found by** a tester of the operator's tools, at 26c1c9ec.
 
 **How it showed.** At level 4, an upgraded node accepted `ACL SETUSER game +writeversion`. Nodes of 0.3 then refused that user's password. The next change of any user at one of them stored `game` as `off -@all`, for good.

@@ -28,6 +28,8 @@ type Options struct {
 	Timeout time.Duration
 	// IDRetention is the cluster's. The default is that of `tallow init`.
 	IDRetention time.Duration
+	// NoKeptIDs is for a cluster that may be below feature level 6, or have a gateway of release 0.4.
+	NoKeptIDs bool
 }
 
 const (
@@ -166,7 +168,7 @@ type caller struct {
 }
 
 func (r *Recorder) newCaller(number int) (*caller, error) {
-	g := generator{random: rand.New(rand.NewPCG(r.options.Seed, uint64(number))), now: r.now}
+	g := generator{random: rand.New(rand.NewPCG(r.options.Seed, uint64(number))), now: r.now, noKeptIDs: r.options.NoKeptIDs}
 	d, err := newDriver(r.options, number, g)
 	return &caller{generator: g, recorder: r, number: number, driver: d}, err
 }

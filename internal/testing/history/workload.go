@@ -26,6 +26,8 @@ var (
 type generator struct {
 	random *rand.Rand
 	now    func() time.Duration
+	// noKeptIDs is that of the Options.
+	noKeptIDs bool
 }
 
 func (g generator) oneIn(n int) bool { return g.random.IntN(n) == 0 }
@@ -65,7 +67,7 @@ func misuse(earlier Request) Request {
 // requestID returns a kept ID one time in four.
 func (g generator) requestID() string {
 	name := g.random.Int64()
-	if name%4 == 0 {
+	if name%4 == 0 && !g.noKeptIDs {
 		return "keep-86400-" + decimal(name)
 	}
 	return decimal(g.now().Milliseconds()) + "-" + decimal(name)

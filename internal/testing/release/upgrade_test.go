@@ -159,7 +159,7 @@ func TestUpgradeRollsAndCanBeUndone(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Binary: old, Gateway: true, Env: settings})
 	c := sample.ConnectWith(t, client.Options{Seeds: cluster.Seeds()})
 	recorder, err := history.Start(history.Options{
-		Seeds: cluster.Seeds(), Gateway: cluster.Gateway.Addr, Clients: 8, Pause: 10 * time.Millisecond, Seed: 1, IDRetention: idRetention,
+		Seeds: cluster.Seeds(), Gateway: cluster.Gateway.Addr, Clients: 8, Pause: 10 * time.Millisecond, Seed: 1, IDRetention: idRetention, NoKeptIDs: true,
 	})
 	check(t, err)
 	defer recorder.Stop()
