@@ -50,7 +50,7 @@ func (p *publication) resume(refusal error) {
 	case op == nil:
 	case refusal != nil:
 		p.settle(0, refusal)
-	case op.obey(op.RedirectWhileWaiting()) == command.NotRefused:
+	case op.obey(op.RefusalAfterWait()) == command.NotRefused:
 		p.send()
 	default:
 		p.op = nil

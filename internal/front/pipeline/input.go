@@ -137,7 +137,7 @@ func (p *Pipeline) BeforeSending(now time.Duration, heldBack bool) bool {
 	}
 	backlog := p.owner.Backlog()
 	if p.reading == draining {
-		isDone := backlog.IsEmpty && p.open.newest == nil
+		isDone := backlog.IsEmpty && p.open.newest == nil && !p.declared.has(p.count+1)
 		if !isDone && now < p.resumeAt && p.client == present {
 			return false
 		}

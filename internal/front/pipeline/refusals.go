@@ -272,18 +272,23 @@ func (p *Pipeline) noteRedirectedWrite(c *Command, refusal Refusal) {
 	p.refuseLater(c, func(later *Command) bool {
 		if later.Is(Message) && later.MovedTo == 0 {
 			later.Slot, later.MovedTo = refusal.Slot, refusal.MovedTo
+			p.redirect.number, p.highest = max(p.redirect.number, later.Number), max(p.highest, later.Number)
 		}
 		return later.Is(Message) && later.MovedTo != refusal.MovedTo
 	})
 }
 
-// RedirectWhileWaiting returns the refusal of a message that the owner has been told to Send, if a write that it waited for was redirected.
-func (c *Command) RedirectWhileWaiting() Refusal {
-	if c.MovedTo == 0 {
-		return Refusal{}
+// RefusalAfterWait returns that of a message which the owner has been told to Send, if a write that it waited for was
+// redirected, or if it has been cancelled since.
+func (c *Command) RefusalAfterWait() Refusal {
+	switch {
+	case c.Is(cancelled):
+		return Refusal{Kind: command.Unavailable}
+	case c.MovedTo != 0:
+		c.traits |= follower
+		return Refusal{command.Redirected, c.Slot, c.MovedTo}
 	}
-	c.traits |= follower
-	return Refusal{command.Redirected, c.Slot, c.MovedTo}
+	return Refusal{}
 }
 
 // refuseLater refuses the later commands that are Waiting, follow c, and match.

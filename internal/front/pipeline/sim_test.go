@@ -16,8 +16,9 @@ import (
 // some partitions that fail. checks_test.go then compares what happened with the contract, by the true times of events.
 
 var (
-	seeds    = flag.Uint64("sim.seeds", 1000, "how many seeds TestSeeds plays")
-	onlySeed = flag.Uint64("sim.seed", 0, "play only this seed, and print what became of each command")
+	seeds     = flag.Uint64("sim.seeds", 1000, "how many seeds TestSeeds plays")
+	firstSeed = flag.Uint64("sim.first", 1, "the first of them")
+	onlySeed  = flag.Uint64("sim.seed", 0, "play only this seed, and print what became of each command")
 )
 
 const (
@@ -224,12 +225,12 @@ func (w *world) runOwner() {
 		w.dispatchInput()
 	}
 	w.lookedAt = w.now
-	for ; len(w.mail) > 0; w.mail = w.mail[1:] {
-		w.mail[0]()
-	}
 	if w.tickAt != 0 && w.now >= w.tickAt {
 		w.tickAt = 0
 		w.pipe.Tick(w.now)
+	}
+	for ; len(w.mail) > 0; w.mail = w.mail[1:] {
+		w.mail[0]()
 	}
 	if w.pipe.BeforeSending(w.now, w.heldBack || w.read < len(w.all)) {
 		w.flush()
@@ -336,7 +337,7 @@ func (w *world) passOn(r *request) {
 		return
 	}
 	w.mail = append(w.mail, func() {
-		if refusal := r.RedirectWhileWaiting(); refusal.Kind != command.NotRefused {
+		if refusal := r.RefusalAfterWait(); refusal.Kind != command.NotRefused {
 			w.refuse(r, refusal)
 			return
 		}
@@ -454,7 +455,7 @@ func (w *world) Backlog() Backlog {
 func (w *world) HasDelivered() bool { return w.delivered >= w.refusalsEnd }
 
 func TestSeeds(t *testing.T) {
-	first, last := uint64(1), *seeds
+	first, last := *firstSeed, *firstSeed+*seeds-1
 	if *onlySeed != 0 {
 		first, last = *onlySeed, *onlySeed
 	}

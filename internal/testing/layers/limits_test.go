@@ -55,7 +55,7 @@ func TestReplicationAndTransportKnowNoCommands(t *testing.T) {
 var usesTheWorld = regexp.MustCompile(`(?m)^\t"(os|net|syscall|context|crypto/rand)"$|\btime\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|NewTicker|Tick)\(|^\s*go \w`)
 
 func TestSimulatedPackagesHaveNoIOClockOrGoroutine(t *testing.T) {
-	for _, name := range []string{"repl/replica", "serve"} {
+	for _, name := range []string{"repl/replica", "serve", "front/pipeline"} {
 		for file, source := range sources(t, name) {
 			if found := usesTheWorld.Find(source); found != nil {
 				t.Errorf("%s has %s", file, bytes.TrimSpace(found))
