@@ -121,9 +121,10 @@ Each page records a design decision: the problem, the options with their numbers
 - [stock-recipes](stock-recipes.md): Libraries without an adapter get a recipe, and StackExchange.Redis a message at each failover.
 - [connections](connections.md): Node and gateway share one implementation of a connection.
 - [shared-links](shared-links.md): Large requests get a second connection to the node.
+- [contract](contract.md): A client without request IDs gets seven exact rules, and no guesses.
 - [plain-write-deadline](plain-write-deadline.md): A pipeline with a plain write is answered before a stock client would resend it.
-- [resends](resends.md): A resent pipeline is recognised, so that deadline is rarely needed.
-- [job-order](job-order.md): At the gateway, a push waits for the writes before it.
+- [resends](resends.md): Release 0.4 recognised resent pipelines. That is gone.
+- [job-order](job-order.md): A push waits for the earlier writes to other partitions.
 - [read-ahead](read-ahead.md): A connection keeps reading behind unread replies, up to a bound.
 - [reads-behind-a-long-reply](reads-behind-a-long-reply.md): A stream's later replies wait for an earlier long one.
 - [refused-settings](refused-settings.md): A refused `SELECT` bars its connection from data.

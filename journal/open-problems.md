@@ -43,7 +43,7 @@ Two rules that a change can break without any compiler error: every path that wr
 
 | problem | where to start |
 | --- | --- |
-| Overloaded by deep pipelines on thousands of cold boards, a gateway served about 18,000 updates where release 0.2 served 28,700, and gave 23 to 31 `UNKNOWN` | [D31](bugs/D31.md), `conn/resend.go` |
+| Overloaded by deep pipelines on thousands of cold boards, a gateway served about 18,000 updates where release 0.2 served 28,700, and gave 23 to 31 `UNKNOWN` | [D31](bugs/D31.md), `pipeline/replies.go` |
 | A pipeline of `HSET`, `SADD` and `LPUSH` through the gateway takes three commits. A push keeps no order with an earlier push in another partition | [Shared links](shared-links.md), `conn/stages.go` |
 | ioredis and node-redis see no backups in `CLUSTER SLOTS`. Nor do most clients under TLS, if nodes have IPv4 addresses | [Backup reads](backup-reads.md#listing-the-backups) |
 | Each entry carries its script, so one of 20 KB runs at a fifth of Valkey's rate. The cache of scripts is outside the memory budget | [Scripts](scripts.md) |
@@ -75,7 +75,6 @@ Two rules that a change can break without any compiler error: every path that wr
 | A new node revives no partition, where two machines failed one after the other | [L8](bugs/L8.md) |
 | A shared commit can lose 64 pops | [Released replies](released-replies.md) |
 | A block's score appears late | A design with no lock and no refusal: [L34](bugs/L34.md) |
-| Four of the five ways in which a command passes a refused one | [F1](bugs/F1.md) |
 | Another program takes a copy's space | Preallocate its files: [D54](bugs/D54.md) |
 
 ## Tests that still avoid the default settings
@@ -91,7 +90,6 @@ The first few were at a load of 200 to 900 on 32 cores.
 - One of 3,168 plain writes counted twice at a paused node, and one of ioredis while all nodes were stopped in turns.
 - `TestCrowdsAcrossSlots`, `TestExpiriesOfFieldsGoWhereverTheirHashDoes`, `TestUnreadRepliesStayWithinTheBudget`, `TestBitsSketchesAndPlacesCombineAcrossSlots`, `TestScriptsKnowOfSubscribers`, `TestRequestLargerThanASocketsBuffer` and `TestUsers` have each failed. They pass on two cores, and time out with 8 to 16 copies there.
 - Three runs of the checker ended `DEGRADED`, and one with no leader among the controllers.
-- Through pauses of nodes, a stock ioredis `Cluster` counted 26 writes twice in one run, and 4 through gateways of two builds. [L63](bugs/L63.md) lists the likely forms.
 - On starved cores, a partition once served nothing for 10 s after kills, and replicas of large collections took 62 s to be ready.
 - `TestLaggardNeedsOneSnapshotHoweverFastTheLogTurns` plays 3,000 operations a second and allows no error. At loads of 300 to 570 its node shed some with `TRYAGAIN`, in both runs. Every score was exact. In one, a `SET` of 5 MiB in `TestMessagesOfBlocksAndScripts` also took over 4 s.
 - One checked run on five copies had clients with no answer, and ended 750 s late. The checker may be the cause.

@@ -1,6 +1,6 @@
 # One deadline for a pipeline with a plain write
 
-This deadline now holds only where [a resend might not be recognised](resends.md). The costs below are those of applying it everywhere.
+This deadline is now rule 1 of [the contract](contract.md), and lives in `front/pipeline`. A queue that moves counts as progress, which removes most of the costs below.
 
 **Problem.** A write without a request ID was held for 4 s, which was chosen for the 5 s of go-redis 9.22. Earlier versions wait 3 s and Jedis 2 s. With both backups paused for 5 s, one `ZINCRBY` of 25 gave a score of 50.
 [B33](bugs/B33.md), [B35](bugs/B35.md) and [B36](bugs/B36.md) had each added a rule for a client that names itself go-redis, so one that gave no name had none of them.

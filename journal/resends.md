@@ -1,5 +1,7 @@
 # Recognising a resend, instead of outrunning it
 
+**The mechanism is gone.** [The contract](contract.md) replaced it, since it refused and dropped the writes of clients that had resent nothing.
+
 **Problem.** A stock client resends a plain write after its own timeout, so servers [gave up on one after 1.5 s](plain-write-deadline.md). That guess failed both ways.
 A pipeline that kept moving outlasted its client and counted twice ([B35](bugs/B35.md)). And a failover, an overload, a slow sync or a value of 32 MiB gave errors to clients that would have waited ([V1](bugs/V1.md), [D31](bugs/D31.md)).
 

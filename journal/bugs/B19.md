@@ -1,5 +1,7 @@
 # B19: the rest of a pipeline ran behind a refusal
 
+**The mechanism is gone.** A refusal no longer waits for a pause. [The contract](../contract.md) goes by what had arrived, and a drain ends a chain of refusals.
+
 **Found by** a tester: `deep_pipeline_runs_behind_refusal`, `gateway_runs_behind_refusal` and `after_chain_skips_refusal`.
 
 | where | cause | fix |

@@ -1,5 +1,7 @@
 # B35: a command that had waited unread got its time anew
 
+**The mechanism is gone.** A slow pipeline that is sent twice runs twice, which [the contract](../contract.md) states as a limit. The deadline of 1.5 s covers input that has waited unread.
+
 **Found by** a tester. **Fixed for a resend of the same bytes.** A pipeline had `INCR` in a partition that failed over in 1 s, and then an `MGET` that touched one in an outage. Its replies took over 5 s, so go-redis sent it again, and the `INCR` counted twice.
 
 **Cause.** A command stays in the connection's input behind earlier writes if it spans partitions, behind a `WATCH` or such a command, and when the pipeline is full ([B36](B36.md)). Its 4 s began only when it was read. That is [B5](B5.md) in another form.

@@ -1,5 +1,7 @@
 # D32: a busy connection was refused for good
 
+**The mechanism is gone.** A refusal no longer waits for a pause. [The contract](../contract.md) goes by what had arrived, and a drain ends a chain of refusals.
+
 **Found by** a tester. One connection sent 6,000 commands a second through the gateway, and the nodes paused for 5.5 s. It got `TRYAGAIN` from then on. The fix for [B19](B19.md) brought this in.
 
 **Cause.** A refusal is withheld until the client pauses, or for 250 ms. The withheld replies filled the pipeline first, which passed for a deep pipeline and began the wait anew.

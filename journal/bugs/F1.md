@@ -1,5 +1,7 @@
 # F1: a plain client's write passed a refused command
 
+**The mechanism is gone.** No connection owes or is closed for a refused command. Under [the contract](../contract.md), a refusal holds back only what had arrived when it left, or what `TALLOW PIPELINE` declares.
+
 **Found by** a review of the manual, and shown by the review of c65b260. **Fixed, but for the forms under "What remains".**
 
 **Cause.** A refusal stayed at the server until the client had paused for 50 ms (`conn/lull.go`), and whatever came later was taken for a retry. No pause shows that a client has read anything.

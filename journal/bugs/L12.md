@@ -1,5 +1,7 @@
 # L12: a push or script ran although a limit had stopped the write before it
 
+**The mechanism is gone.** A push does not wait within its partition, and a refused script stops the log only at level 5. See [the contract](../contract.md).
+
 **Found by** the review of c65b260. It also noted (V9) that a script's `OOM` refused the writes behind it, while the manual said that a write's stops nothing.
 
 **How it showed.** A pipeline wrote a job's data and pushed the job, in one partition. The write got `OOM` as it was applied, and the push ran. A script behind a script did likewise.

@@ -1,5 +1,7 @@
 # L36: ioredis counted writes twice after its `socketTimeout`
 
+**The mechanism is gone.** Resends are no longer recognised. Under [the contract](../contract.md), only a request ID makes one safe.
+
 **Found by** a tester, before any release had it. With a timeout of 2 s, two failovers of 3 s made 104 writes count twice. c65b260 had answered after 1.5 s.
 
 **Cause.** A [resend](../resends.md) had to have its pipeline's bytes. ioredis sends only the commands that were unanswered, and then those that have been called since.

@@ -1,5 +1,7 @@
 # L37: a pipeline that stalled twice was cut short, and counted twice
 
+**The mechanism is gone.** No connection owes or is closed for a refused command. Under [the contract](../contract.md), a refusal holds back only what had arrived when it left, or what `TALLOW PIPELINE` declares.
+
 **Found by** a tester, before any release had it. redis-py sent a piece of a pipeline, of which some writes were refused. After a stall the next piece [stranded](F1.md) the connection, and at the second stall that was closed. redis-py sent everything again, and 74 writes counted twice.
 
 **Cause.** Silence was taken for the end of a pipeline.

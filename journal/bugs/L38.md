@@ -1,5 +1,7 @@
 # L38: a pool gave errors long after an outage
 
+**The mechanism is gone.** No connection owes or is closed for a refused command. Under [the contract](../contract.md), a refusal holds back only what had arrived when it left, or what `TALLOW PIPELINE` declares.
+
 **Found by** a tester, before any release had it. Twenty connections of a redis-py pool each had a `GET` refused. Twenty seconds later, 19 unrelated `SET`s got `TRYAGAIN`.
 
 **Cause.** Each connection still [owed](F1.md) its `GET`, and the pool lent it to another caller.

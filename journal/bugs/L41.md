@@ -1,5 +1,7 @@
 # L41: behind a proxy, replies that crossed a timeout counted twice
 
+**The mechanism is gone.** Resends are no longer recognised. Under [the contract](../contract.md), only a request ID makes one safe.
+
 **Found by** a tester, before any release had it. A failover ended just as go-redis timed out, and a pipeline of 1,501 writes ran twice. That happened in two of five such failovers.
 
 **Cause,** as inferred from that timing. A crossing showed only as a reset or as unacknowledged output. A proxy acknowledges the replies, and passes on an orderly close.

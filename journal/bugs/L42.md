@@ -1,5 +1,7 @@
 # L42: writes of a long resend got `TRYAGAIN` although they had run
 
+**The mechanism is gone.** Resends are no longer recognised. Under [the contract](../contract.md), only a request ID makes one safe.
+
 **Found by** a tester, before any release had it. Of a recognised resend, 681 writes were said not to have run. A caller who believes that counts them twice.
 
 **Cause.** The hang-up came while the pipeline was moving, so its unread end still ran. But the notice had covered only what had been read by the hang-up.

@@ -1,5 +1,7 @@
 # L54: a resent move, or block with a script, ran twice
 
+**The mechanism is gone.** Resends are no longer recognised. Under [the contract](../contract.md), only a request ID makes one safe.
+
 **Found by** a tester, with a timeout of 2 s and backups that paused for 3 s.
 
 **Cause.** A pipeline that only takes data gets no [notice](../resends.md), since its takes are withdrawn. Moves, and scripts in blocks, counted as such.

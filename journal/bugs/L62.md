@@ -1,5 +1,7 @@
 # L62: BullMQ was told to use a new connection
 
+**The mechanism is gone.** No connection owes or is closed for a refused command. Under [the contract](../contract.md), a refusal holds back only what had arrived when it left, or what `TALLOW PIPELINE` declares.
+
 **Found by** a tester, before any release had it. **Fixed for a failover within the timeout, and open after any refusal.** Three runs of seven slow failovers gave 27 to 51 such errors each, and left 7 to 17 jobs active. c65b260 gave 38 other errors in six, and left none.
 
 **Cause.** BullMQ's callers share a connection. Any script's reply counted as taken data that a hang-up would drop, so the others were refused after 1.5 s. BullMQ does not repeat a command byte for byte, so the refusal [stranded](F1.md) the connection.

@@ -1,5 +1,7 @@
 # L63: a young write of ioredis behind a slow read counted twice
 
+**The mechanism is gone.** Resends are no longer recognised. Under [the contract](../contract.md), only a request ID makes one safe.
+
 **Found by** a developer, before any release had it. ioredis had a `socketTimeout` of 2 s, and nodes on one core were paused at random. Among 80% reads, 10 of 3,958 writes that met a reconnection counted twice. Without reads, none of 22,764 did.
 
 **Cause.** The wait was measured from the oldest unanswered write, but the client's timer ran from a read before it. A write under 0.5 s old at the hang-up so got no [notice](../resends.md). That fits two of the ten.

@@ -1,5 +1,7 @@
 # L64: an answer can come after a stock client has given up
 
+**The mechanism is gone.** Every pipeline with a plain write has the 1.5 s again, and no request is tried for 30 s. See [the contract](../contract.md).
+
 **Found by** a review of the promises. **Open.** Release 0.3 answered a plain write after 1.5 s without progress. The harm below is inferred from the code.
 
 | wait | whose defaults it outlasts | why it stays |

@@ -1,5 +1,7 @@
 # N42: a paused server ran what its client had given up, after a reset or a late command
 
+**The mechanism is gone.** No hang-up is timed, and no freeze detected. Under [the contract](../contract.md), a write's age decides whether it still runs.
+
 **Found by** a tester. It showed as [N41](N41.md) did, for a client that closes by a reset, as Jedis does, or shares its connection, as ioredis does.
 
 **Cause.** The kernel does not time a reset, and times only the last of the unread bytes.

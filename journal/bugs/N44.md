@@ -1,5 +1,7 @@
 # N44: writes that were under way as a server paused counted twice
 
+**The mechanism is gone.** Resends are no longer recognised. Under [the contract](../contract.md), only a request ID makes one safe.
+
 **Found by** a tester. Of 288 calls that met a pause, 6 at a gateway and 33 at a node added 2.
 
 **Cause.** A paused process has posted no notice. On resuming it sent the reply by its old clock, so the pipeline seemed quick. Or it judged the resend before it looked at the first connection.

@@ -1,5 +1,7 @@
 # V1: tests were given timeouts that users don't have
 
+**The mechanism is gone.** Every pipeline with a plain write has the 1.5 s again, and no request is tried for 30 s. See [the contract](../contract.md).
+
 **Found by** the review of c65b260.
 
 **How it showed.** Once a plain write had only 1.5 s, tests of failovers, moves, libraries and operators' commands failed on busy machines. They got `--request-timeout` of 4 to 60 s, and the example game a `Patient` client.

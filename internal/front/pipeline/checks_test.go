@@ -90,7 +90,9 @@ func (w *world) checkRefusals() (err error) {
 	for _, r := range w.all {
 		hasCause := false
 		w.unseenBy(r, func(earlier *request) {
-			if mustStop(earlier, r) && r.logged.happened() && (earlier.reply != command.InDoubt || earlier.returned.before(r.logged) || earlier.partition != r.partition) {
+			// A drain ends a chain of refusals for good, even if the rest of a declared pipeline is still to come.
+			endedChain := earlier.group >= 0 && earlier.group != r.group && w.all[earlier.group].inDrain && !earlier.inDrain
+			if !endedChain && mustStop(earlier, r) && r.logged.happened() && (earlier.reply != command.InDoubt || earlier.returned.before(r.logged) || earlier.partition != r.partition) {
 				err = cmp.Or(err, fmt.Errorf("rule 4 or 5: %v ran behind %v", r, earlier))
 			}
 			hasCause = hasCause || w.mayStop(earlier, r)
@@ -156,7 +158,7 @@ func (w *world) opensPipeline(r *request) bool {
 // Rule 4: if the first reply of a pipeline invites a retry, none of its plain writes has run or will.
 func (w *world) checkFirstReplies() error {
 	for i, first := range w.all {
-		if i > 0 && !w.all[i-1].left.before(first.arrived) || !first.reply.InvitesRetry() || first.renamed {
+		if i > 0 && !w.all[i-1].left.before(first.arrived) || first.group >= 0 && first.group != i || !first.reply.InvitesRetry() || first.renamed {
 			continue
 		}
 		for _, later := range w.all[i+1:] {

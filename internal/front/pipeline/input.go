@@ -66,7 +66,7 @@ type input struct {
 	undelivered uint64
 	// causedAt is when a command was last refused in its own right, or such a refusal Sent, and followedAt when a follower's was.
 	causedAt, followedAt time.Duration
-	// drained is the last command of the latest drain, which nothing follows.
+	// drained is the last command of the latest drain, or of a declared pipeline that began in it. No later command follows that.
 	drained uint64
 }
 
@@ -137,12 +137,12 @@ func (p *Pipeline) BeforeSending(now time.Duration, heldBack bool) bool {
 	}
 	backlog := p.owner.Backlog()
 	if p.reading == draining {
-		isDone := backlog.IsEmpty && p.open.newest == nil && !p.declared.has(p.count+1)
+		isDone := backlog.IsEmpty && p.open.newest == nil
 		if !isDone && now < p.resumeAt && p.client == present {
 			return false
 		}
 		if p.causedAt, p.reading = now, behind; isDone {
-			p.drained = p.count
+			p.drained = max(p.count, p.declared.last)
 		}
 	}
 	if backlog.IsEmpty || broken.Rule("C4 unread input counts as new") {

@@ -1,0 +1,94 @@
+# One contract for clients without request IDs
+
+**Problem.** Release 0.4 tried to give exactly-once and order to clients that say nothing about their retries. It compared the bytes of pipelines, made a connection repeat its refused commands, timed hang-ups, detected freezes, and kept each refusal until its client had paused.
+[Any such rule](resends.md) either counts twice or fails an innocent client, and this one did both. Three black-box runs showed losses that Tallow itself caused:
+
+| scene | 0.4.0 | now, and on Valkey |
+| --- | --- | --- |
+| A producer exits. Others of its host then send the same `INCR`s, and three close without waiting | 300 of 400 dropped, and the rest held for 3 s | All 400, in 10 ms |
+| A `GET` is refused in an outage. 4 s after the outage, a `SET` in that slot | `TRYAGAIN`, and the connection closed | `OK` |
+| Three `INCR`s and a close, while the gateway is paused for 0.6 s | None runs | All run |
+
+The guesses were also most of what made a connection unreadable, and they had caused over twenty numbered bugs.
+
+**Chosen.** [Seven rules](../docs/guarantees.md#without-a-request-id) that go by what arrived when, and by two deadlines. `front/pipeline` keeps them, and its opening comment explains how. The three protections that users lose are stated there as limits.
+
+The push's wait within its own partition ([L12](bugs/L12.md)) had to go first. It made a pipeline of data and pushes 30 times slower, and so slow enough to be resent.
+A 0.4.0 gateway still asks the hubs for its bulletins during a roll. They refuse as 0.3 did, which it already understands. One served a cluster of new nodes with no error, and answered after 1.52 s in an outage.
+
+## What a refusal holds back
+
+A command is stamped with the oldest reply that had not left when it arrived. Three things were harder than they looked.
+
+**A follower's refusal is a refusal.** Release 0.4 did not record one, so that a client which never pauses would be served again. But a follower's reply can wait behind a slow command to another partition, and a new command then passed it.
+Recording it is exact, and can refuse a busy shared connection for good. No exact rule avoids that: the chain ends only at a moment when nothing that has arrived is unanswered.
+
+| way to end a chain | why not |
+| --- | --- |
+| Keep every refusal until the client pauses for 50 ms, as 0.4 did | Each refusal is late. A client that never pauses needed five more constants, and was then served inexactly |
+| Read ahead until the socket is empty, and mark that byte | Over loopback a socket is often empty in mid-pipeline. It also needs memory just when there is none |
+| Stop recording followers after a while | A write can pass a refused one |
+| **Drain** (chosen): after 250 ms of followers alone, keep all replies and refuse all input until nothing is unanswered | Commands to other partitions are refused for about one commit |
+
+The drain is a third time constant beside the two deadlines. It decides only when a connection is served again, and never lets a command pass.
+
+**Unread input.** The pipeline notes how many bytes have arrived each time that replies leave while input waits. What lies beyond such a mark is new, unless the socket was nearly full or a request lies across the mark.
+The latter is tighter than the rule asks. go-redis writes a pipeline in pieces that end in mid-command, and resends all of it after a first refusal.
+
+**The first reply.** Without the pause, a first refusal often leaves while input is unread, which 0.4 would have renamed `UNKNOWN`. Pipelines of reads, or with IDs, would then get `UNKNOWN` in every overload. The refusal now stays what it is, and the unread plain writes are refused with it.
+
+## A hang-up
+
+A write's age is counted from the earliest time at which it can have reached the socket. The kernel times only the last of the unread bytes, so each event loop keeps a heartbeat of 50 ms, and input is no older than the beat before the last.
+After a pause of over 0.9 s, all the unread writes of a client that has left are therefore dropped, even if they were young.
+
+Scripts and blocks count as pops only if they can be withdrawn. Any other is a write, and runs.
+
+## Overload
+
+[Holding back an open loop](overload.md) lets its backlog grow in its socket, and cut the prompt answers from 78,000 a second to 704. That was measured with request IDs, for which a refusal is harmless.
+So only a connection without IDs is pushed back, and one whose latest write had an ID is refused as before. An open loop without IDs builds a backlog, as it does on Valkey.
+
+| way to push back | why not |
+| --- | --- |
+| Never shed such connections, and rely on the limits of a pipeline | 3,000 pipelines of 64 make each round of turns take seconds, for clients with IDs too |
+| Admit one command for each connection | More connections than the queue has room for keep it full, and starve those that are refused when it is |
+| **Wait outside and try again** (chosen), joining the queue after a third of the timeout | |
+
+The last two were rejected and chosen on paper.
+
+## The simulator
+
+`TestSeeds` plays a client, a socket, the owner and three partitions with outages, refusals, pauses and hang-ups. Its checks use the true times of events. Sixteen hooks break one rule each, and each is noticed.
+It found these in the first version, none of which the 147 tests over real sockets had shown:
+
+- A waiting message was refused for the redirect of a later write, and another passed a redirected one.
+- A drain counted as over while a streamed reply still kept its refusals from leaving.
+- A command passed one that its partition was about to refuse behind a withheld read.
+- After a hang-up, commands followed refusals that had long left.
+- A drain that ended within a declared pipeline ended nothing. To wait for that pipeline's end was worse, since its client may be waiting for replies.
+
+It does not cover tagged connections, requests that arrive in pieces, or `front/conn` itself.
+
+## What is not exact
+
+- A refusal may lie in the kernel, since its client does not read. If the server is then frozen, it can't tell whether input came before that refusal left, and takes it for new.
+- A node or gateway that resumes after a pause can start a held write before its event loop has seen the hang-up.
+- A message that the relay already has is not recalled, so it may be sent after its `UNKNOWN`, or after its client has left.
+- The portable transport can't look into a socket. It takes a full read for a sign of more input, and dates input by when it was read.
+- A read of streams without `BLOCK` at a gateway keeps its 4 s.
+
+## Tests that demanded a guess
+
+| was | now |
+| --- | --- |
+| `server/twin_test.go`, `gateway/resend_test.go`, `conn/trace_test.go`, and the tests of `front/resends` and of the bulletins | Gone with their mechanism. For the same scenes, `TestResendOfASlowPipelineCountsOnceUnderAnID` and `TestEveryLibraryHasTheSameDeadline` |
+| `server/owed_test.go` | `TestCommandSentAfterARefusalWasReadRuns` and `TestNoCommandOfADeclaredPipelinePassesARefusalThatWasRead`, on the same pairs of commands |
+| `TestRefusalWaitsForThePipelineToPause`, `TestAnsweredRequestsLeaveRoomBehindARefusal`, `conn/lull_test.go` | Gone with the pause. The simulator checks rule 4 |
+| `conn/deadline_test.go`, `conn/publish_test.go`, and three tests of when the deadline applied | The simulator's rules 1 and 4, and `TestEveryLibraryHasTheSameDeadline` |
+| `TestPipelineThatOutlastsEveryWaitDoesNotPassARefusal` | `TestPipelineThatIsStillBeingWrittenDoesNotPassARefusal`. The first reply is the refusal itself |
+| `TestFirstCommandIsInsistedOnOnlyIfItsRefusalWouldBeRenamed`, `TestInsistedRequestOutlastsAnOverloadButNoOutage` | `TestPatientRequestIsRetriedThroughAnOverloadUntilItsTimeout`, `TestPlainWriteThatIsUnreadBehindARefusedFirstCommandIsRefused` |
+| Tests of refusals at a full partition, in `front/server` | The same with request IDs, and `TestOverloadDelaysAClientWithoutIDsAndRefusesItNothing` |
+| Two tests of a write that is dropped after 150 ms and a hang-up | The same after 0.9 s, and `TestWriteOfAClientThatHasLeftRunsButItsPopDoesNot` |
+| `TestPushIsNotSubmittedUntilTheWriteBeforeItInItsPartitionHasRun` | `TestPushSharesACommitWithTheWriteBeforeItInItsPartition`, `TestPushDoesNotPassAWriteThatFindsNoDiskSpace` |
+| `TestNothingRunsBehindAScriptThatALimitStops`, `TestScriptThatKeepsMeetingALimitStopsTheLogOnce`, and one scene of `TestResentScriptsAndStoredRefusals` | A push or `INCR` behind the script in place of a second script, and `TestScriptThatMeetsALimitStopsTheLogOnlyAtLevel5` |
