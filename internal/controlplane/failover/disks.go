@@ -66,7 +66,7 @@ func (s *State) intactSince(p *clustermap.Partition, from clustermap.Member, end
 	lacked := func(former clustermap.Member) bool {
 		return former.Node == from.Node && !s.Disks[from.Node-1].holds(former.Incarnation)
 	}
-	if slices.ContainsFunc(p.Former, lacked) && !(s.refilled(p, from.Node, end) && !broken.Rule("R7 a refilled folder stays empty through a second rebuild")) {
+	if slices.ContainsFunc(p.Former, lacked) && (!s.refilled(p, from.Node, end) || broken.Rule("R7 a refilled folder stays empty through a second rebuild")) {
 		return s.LastIncarnation + 1
 	}
 	for _, recorded := range p.InSync {

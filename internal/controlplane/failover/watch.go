@@ -122,7 +122,7 @@ func (d *Director) reviewPartition(command *Command, p *clustermap.Partition) {
 		command.Deposals = append(command.Deposals, *w.resignation)
 	case p.Phase == clustermap.Active && d.primaryFailed(p, w) && d.outlastsJam(p, &w.jam, d.now.Sub(w.accusedAt)):
 		command.Deposals = append(command.Deposals, Deposal{Partition: p.ID, Epoch: p.Epoch, Reason: d.failureOf(p.Leader.Node)})
-	case w.setChange != nil && !(d.state.mustWait(w.setChange) && !broken.Rule("R15 a set changes while it is in doubt")):
+	case w.setChange != nil && (!d.state.mustWait(w.setChange) || broken.Rule("R15 a set changes while it is in doubt")):
 		command.SetChanges = append(command.SetChanges, *w.setChange)
 	case p.Phase == clustermap.Levelling && d.candidateFailed(p, w) && d.outlastsJam(p, &w.jam, d.now.Sub(w.since)):
 		command.Deposals = append(command.Deposals, Deposal{Partition: p.ID, Epoch: p.Epoch, Reason: control.CandidateFailed})
