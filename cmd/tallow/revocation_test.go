@@ -2,12 +2,14 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -50,6 +52,26 @@ func TestChangeNamesAPausedNodeAndIsNotUndoneByIt(t *testing.T) {
 	visit(t, c.Nodes[2], testPassword).want("ACL SETUSER last", "+OK")
 	for _, server := range c.servers() {
 		visit(t, server, testPassword).want("ACL USERS", `*["default" "first" "last"]`)
+	}
+}
+
+func TestChangeThatWaitedAtAPausedServerDoesNotOutliveItsClient(t *testing.T) {
+	c := startWithUsers(t)
+	c.setUser(t, "game on >old")
+	for _, server := range []*testcluster.Process{c.Gateway, c.Nodes[2]} {
+		editor := visit(t, server, testPassword)
+		editor.want("PING", "+PONG")
+		freeze(t, server)
+		editor.send("ACL SETUSER guest on >pw\r\nACL SETUSER game >new\r\nACL SETUSER game <old")
+		if err := editor.socket.(*net.TCPConn).CloseWrite(); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(pipeline.LateWrite)
+		server.Resume()
+		for range 3 {
+			wantText(t, "a change whose client has left", editor.read(), "-TRYAGAIN")
+		}
+		visit(t, c.Nodes[0], testPassword).want("ACL USERS", `*["default" "game"]`, "AUTH game old", "+OK")
 	}
 }
 

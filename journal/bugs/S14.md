@@ -1,7 +1,8 @@
 # S14: a change of users that its client gave up runs late (a limit, with a guard)
 
 **Found by** reading the fix of [S1](S1.md), and shown by a tester. An `ACL SETUSER` that the network holds back arrives after the user has been made and deleted, and makes it again.
-A paused node is not enough: in 8 tries it saw the client's hang-up when it woke, and dropped the command.
+A paused server must not do the same. So a change of users counts as a plain write to every partition: it does not start more than 0.9 s after it arrived if its client has left, and its refusal stops the changes behind it.
+The second half is what the attempt in the table below lacked.
 
 **Cause.** A stock client's command names neither a time nor an edition, so the late copy is, byte for byte, a new change.
 
@@ -32,4 +33,4 @@ Every change makes a new edition, even one that alters nothing, so the late comm
 So a fix exists only at the price of errors for correct programs on a sound network.
 **No promise is broken.** Every `OK` was true when it was sent, and the late change is one that an authorised client sent once, and that runs once. Valkey does the same.
 
-**Test.** `TestDelayedChangeThatNamesAnEditionUndoesNoLaterOne`.
+**Tests.** `TestChangeThatWaitedAtAPausedServerDoesNotOutliveItsClient` and `TestDelayedChangeThatNamesAnEditionUndoesNoLaterOne`.

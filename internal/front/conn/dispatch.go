@@ -175,7 +175,7 @@ func (c *Conn) runLocal(op *Call, parsed *command.Command, args [][]byte) {
 	case "info":
 		op.Go(false, c.Admin().Info(args))
 	case "acl":
-		op.AnswerAside(c.Admin().ACL(args))
+		c.acl(op, parsed, args)
 	case "client":
 		c.client(op, args)
 	case "slowlog":
@@ -189,4 +189,24 @@ func (c *Conn) runLocal(op *Call, parsed *command.Command, args [][]byte) {
 	default:
 		c.handler.Run(op, parsed)
 	}
+}
+
+// acl treats a change of users as a plain write to every partition. So it does not start long after its client has left,
+// when it could undo a later change, and its refusal stops the changes behind it, which could lock a user out.
+func (c *Conn) acl(op *Call, parsed *command.Command, args [][]byte) {
+	if !c.changesUsers(parsed) {
+		op.AnswerAside(c.Admin().ACL(args))
+		return
+	}
+	c.pipe.Describe(&op.Command, writeTraits(true, false, false), command.Staging{}, nil)
+	if op.takeTurn() && op.Span(true) {
+		op.Go(true, c.Admin().ACL(args))
+	}
+}
+
+var aclSpec = command.Lookup([]byte("acl"))
+
+// changesUsers leaves out Tallow's own client, whose callers share a connection, and whose hang-up cancels all at once.
+func (c *Conn) changesUsers(parsed *command.Command) bool {
+	return parsed.Spec == aclSpec && !c.Tagged() && users.IsChange(parsed.Args)
 }

@@ -51,6 +51,9 @@ const (
 	errNoStore command.Error = "ERR this server belongs to no cluster that could keep users"
 )
 
+// IsChange reports whether an ACL command is one that changes users.
+func IsChange(args [][]byte) bool { return subcommands[strings.ToLower(string(args[1]))].changes }
+
 // Answerer returns what answers ACL for a user, which may block. It has copied the arguments.
 // Base, if set, names the only edition that the command may change.
 func (d *Directory) Answerer(caller string, base *clustermap.Stamp, args [][]byte) func(context.Context) ([]byte, error) {
