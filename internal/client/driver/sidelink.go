@@ -53,7 +53,6 @@ func (c *Client) park(ctx, waiting context.Context, place *linePlace, take *Take
 	type outcome struct {
 		reply Reply
 		err   error
-		early earlyPop
 	}
 	link, answered := c.parkLinkTo(b.address), make(chan outcome, 1)
 	var isAnswered atomic.Bool
@@ -66,7 +65,15 @@ func (c *Client) park(ctx, waiting context.Context, place *linePlace, take *Take
 	tag := link.Send(wire, func(frame []byte, err error) {
 		if early, isEarly := turns.ParseEarlyReply(frame); isEarly {
 			c.identity.pops.whenDue(early, func(body []byte, pop earlyPop, _ bool) bool {
-				return answer(outcome{reply: Reply(body).Clone(), early: pop}) && take != nil
+				if isAnswered.Swap(true) {
+					return false
+				}
+				reply := Reply(body).Clone()
+				if take.noteEarly(pop) && take.Deliver != nil {
+					take.Deliver(reply)
+				}
+				answered <- outcome{reply: reply}
+				return take != nil
 			})
 		} else if !isAnswered.Load() {
 			answer(outcome{reply: Reply(frame).Clone(), err: err})
@@ -102,9 +109,6 @@ func (c *Client) park(ctx, waiting context.Context, place *linePlace, take *Take
 	if first.reply.isError() {
 		c.followRedirect(b, first.reply.Err())
 		return nil, first.reply.Err()
-	}
-	if first.early.run != (popRun{}) {
-		take.noteEarly(first.early)
 	}
 	return first.reply, first.err
 }

@@ -19,6 +19,10 @@ type Take struct {
 	// Impatient is set once that client can't be kept waiting. Until then, a write in doubt is asked for beyond its timeout.
 	Impatient *atomic.Bool
 
+	// Deliver, if set, is handed the early reply of a blocking pop before Block returns it. The next pop of the stack
+	// waits for this one to be passed on, and would otherwise wait for the goroutine of Block to be woken too.
+	Deliver func(Reply)
+
 	// key and id are those of the latest attempt. An ID is replaced only when it is known to have taken nothing.
 	key, id []byte
 	// early is set if the caller has been given an early reply.

@@ -17,7 +17,14 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 	if !op.Span(true) {
 		return
 	}
-	kept, began, caller := parsed.Clone(), time.Now().Add(-h.conn.TimeInDoubt()), h.client.InTurn(call.Turn{}).Taking(h.takeOf(op))
+	take, isDelivered := h.takeOf(op), false
+	if take != nil {
+		take.Deliver = func(reply driver.Reply) {
+			isDelivered = true
+			h.postOutcome(op, reply, nil)
+		}
+	}
+	kept, began, caller := parsed.Clone(), time.Now().Add(-h.conn.TimeInDoubt()), h.client.InTurn(call.Turn{}).Taking(take)
 	ctx, end := context.WithCancelCause(context.Background())
 	giveUp := func() {
 		if h.conn.HasLeft() {
@@ -42,8 +49,9 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 	})
 	go func() {
 		defer end(nil)
-		reply, err := caller.Block(ctx, kept, began)
-		h.postOutcome(op, reply, err)
+		if reply, err := caller.Block(ctx, kept, began); !isDelivered {
+			h.postOutcome(op, reply, err)
+		}
 	}()
 }
 
