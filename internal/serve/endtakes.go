@@ -1,6 +1,8 @@
 package serve
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -55,17 +57,20 @@ func (e *Ends) noteReplied() {
 	e.replied = nil
 	for noted, stillLeads := range e.Replicas {
 		r := partitionOf(noted)
-		if !stillLeads || r.Busy() || r.running != nil || r.Applied() < r.Marker() {
+		if !stillLeads || r.Busy() || r.Applied() < r.Marker() {
 			e.replied = append(e.replied, repliedTake{partition: r.id})
 			continue
 		}
-		for _, lock := range r.host.Machine.Blocks(r.id).Locks() {
-			if take := r.lead.takes[lock]; lock.IsTake && (take == nil || !take.isHeld) {
+		// The leader knows every pop that it has released or inherited. In the middle of a long call it can't tell which have ended, which does no harm.
+		for _, lock := range slices.SortedFunc(maps.Keys(r.lead.takes), byVersion) {
+			if take := r.lead.takes[lock]; !take.isHeld && (r.running != nil || r.host.Machine.Blocks(r.id).Has(lock)) {
 				e.replied = append(e.replied, repliedTake{r.id, lock, take})
 			}
 		}
 	}
 }
+
+func byVersion(a, b *twophase.Lock) int { return cmp.Compare(a.Version, b.Version) }
 
 // ExpectsVerdict reports whether the owner of a take has lately been given its reply, and has yet to say what became of it.
 func (e *Ends) ExpectsVerdict() bool {
@@ -78,7 +83,8 @@ func (e *Ends) ExpectsVerdict() bool {
 // A nil lock stands for all of a partition's.
 func (e *Ends) Delivered(yield func(clustermap.PartitionID, *twophase.Lock) bool) {
 	for _, t := range e.replied {
-		if (t.take == nil || !t.take.isDropped) && !yield(t.partition, t.lock) {
+		// A new primary may have learned since the cut that an inherited pop was never released.
+		if (t.take == nil || !t.take.isDropped && !t.take.isHeld) && !yield(t.partition, t.lock) {
 			return
 		}
 	}

@@ -1,14 +1,12 @@
 package serve
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/twophase"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // expectDelivered takes nil for all takes.
@@ -66,22 +64,34 @@ func TestCutCountsEveryTakeOfAPrimaryThatHasYetToInheritThem(t *testing.T) {
 	expectDelivered(t, p.r.host.Ends(), nil)
 }
 
-// The take's reply has not left, but its primary is in the middle of a long call, or has just taken over.
-func TestOpenBugCutCountsAHeldTakeIfItsPrimaryCannotTell(t *testing.T) {
-	for name, meanwhile := range map[string]func(stockedPrimary){
-		"long call": func(p stockedPrimary) { p.r.running = new(runningCall) },
-		"failover":  func(p stockedPrimary) { p.succeed(true) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			p := newSuccessor()
-			p.takeByGateway()
-			p.expectEnded(t)
-			meanwhile(p)
-			var symptom error
-			for range p.r.host.Ends().Delivered {
-				symptom = errors.New("no primary released the reply, and an archive that ends at the cut runs the take")
-			}
-			knownbug.Expect(t, "T32", symptom)
-		})
+func TestCutLeavesOutAHeldPopDuringALongCall(t *testing.T) {
+	p := newSuccessor()
+	p.takeByGateway()
+	p.expectEnded(t, p.takeFrom("released"))
+	p.r.running = new(runningCall)
+	named := 0
+	for _, lock := range p.r.host.Ends().Delivered {
+		if named++; lock == nil || !lock.Covers([]byte("released")) {
+			t.Errorf("the cut names %v", lock)
+		}
+	}
+	if named != 1 {
+		t.Errorf("the cut names %d pops", named)
+	}
+}
+
+func TestCutLeavesOutAnInheritedPopOnceThatProvesToHaveBeenHeld(t *testing.T) {
+	p := newSuccessor()
+	p.takeByGateway()
+	p.expectEnded(t)
+	p.succeed(true)
+	ends := p.r.host.Ends()
+	if !ends.ExpectsVerdict() {
+		t.Error("the cut does not wait for the pop's verdict")
+	}
+	p.run(4*stepTime, func() {})
+	p.expectLocksAfter(t, briefWait, 0, 0)
+	for _, lock := range ends.Delivered {
+		t.Errorf("the cut names %v", lock)
 	}
 }

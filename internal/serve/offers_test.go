@@ -236,41 +236,38 @@ func TestTakeThatWasReleasedLateRunsIfItsPrimaryDies(t *testing.T) {
 	p.expectLocksAfter(t, wantedPatience, 1, 1)
 }
 
-// expectLossOfAJob has another request want the key of a take whose client has had no reply.
-func (p *lockingPrimary) expectLossOfAJob(t *testing.T, how string) {
-	t.Helper()
+// isRunUnconfirmed has another request want the key of a pop whose client has had no reply.
+func (p *lockingPrimary) isRunUnconfirmed() bool {
 	p.do("GET wallet", nil)
 	for range wantedPatience / p.r.host.tuning.Tick {
 		p.r.tickTakes()
 	}
-	var symptom error
-	if p.r.host.stats.TakesSwept > 0 {
-		symptom = errors.New(how + ", and the take has run")
-	}
-	knownbug.Expect(t, "Q2", symptom)
+	return p.r.host.stats.TakesSwept > 0
 }
 
-// The partition has seen the same as if the job had been delivered.
-func TestOpenBugOwnerThatFailsInItsLastRoundTripLosesItsJob(t *testing.T) {
+// The partition has seen the same as if the job had been delivered, so to withdraw the pop could deliver it twice.
+func TestPopRunsIfItsOwnerFailsInItsLastRoundTrip(t *testing.T) {
 	p := newSuccessor()
 	take, accept := p.takeByGateway()
 	for range 2 {
 		p.expectEnded(t)
 		(*accept)()
 	}
-	p.expectEnded(t, take)
-	p.expectLossOfAJob(t, "the gateway passed nothing on")
+	if p.expectEnded(t, take); !p.isRunUnconfirmed() {
+		t.Error("a pop whose reply has left has not run")
+	}
 }
 
-// The backups have heard the same as if the gateway had answered again.
-func TestOpenBugGatewayThatFailsBetweenItsAnswersLosesItsJobIfItsPrimaryDies(t *testing.T) {
+// The backups have heard the same as if the gateway had answered again, and had been sent the reply.
+func TestPopRunsIfItsGatewayFailsBetweenItsAnswersAndItsPrimaryDies(t *testing.T) {
 	p := newSuccessor()
 	_, accept := p.takeByGateway()
 	p.expectEnded(t)
 	(*accept)()
 	p.expectEnded(t)
-	p.succeed(true)
-	p.expectLossOfAJob(t, "no primary released the reply")
+	if p.succeed(true); !p.isRunUnconfirmed() {
+		t.Error("a pop whose reply may have left has not run")
+	}
 }
 
 // What the backups have heard is only in their memory.
@@ -279,7 +276,11 @@ func TestOpenBugSilentGatewayLosesItsJobIfItsPrimaryDiesAndABackupRestarts(t *te
 	p.takeByGateway()
 	p.expectEnded(t)
 	p.succeed(false)
-	p.expectLossOfAJob(t, "no replica was told of a release")
+	var symptom error
+	if p.isRunUnconfirmed() {
+		symptom = errors.New("no replica was told of a release, and the pop has run")
+	}
+	knownbug.Expect(t, "Q2", symptom)
 }
 
 func TestSetsOfTakesHaveExceptionsOnlyFromLevel6(t *testing.T) {
