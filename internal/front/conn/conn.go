@@ -64,8 +64,7 @@ type Conn struct {
 	parked map[*Call]*parkedCall
 	// heardAt is receivedAt for other goroutines. It is kept only while calls are parked.
 	heardAt atomic.Int64
-	// removals counts the unanswered calls that have Removes set.
-	removals int
+	pops    openPops
 	// pushes is nil unless the client has used subscriptions.
 	pushes *subscriber.Subscriber
 	// pushesHeldBehind is the latest command whose reply must leave before any message does.

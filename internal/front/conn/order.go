@@ -75,7 +75,6 @@ func (op *Call) describe(parsed *command.Command) {
 		op.pageBytes = parsed.MostPageBytes()
 	}
 	if op.Takes && parsed.IsRevocable() && (!parsed.NamesTake || !parsed.SpansSlots()) {
-		op.noteRemoval()
 		op.notePop(parsed)
 	}
 }
@@ -89,7 +88,7 @@ func (op *Call) describeBlock(block *command.Block) {
 		traitIf(block.MayOutgrow(), pipeline.ReturnsData) | traitIf(block.MayBreakOff(), pipeline.Range) | traitIf(publishes, pipeline.Publisher)
 	op.conn.pipe.Describe(&op.Command, traits, block.Staging(), key)
 	if block.IsRevocable() {
-		op.noteRemoval()
+		op.notePop(nil)
 	}
 }
 

@@ -15,21 +15,37 @@ import (
 // for earlier calls to other partitions, behind whose replies its reply might outstay the client.
 
 const (
-	// mostProvisional bounds a connection's takes that are under way before the next is final. Provisional ones on one key take a
-	// commit each, so a deep pipeline would outlast its client's timeout, and the client would then drop every reply that it had read.
+	// mostProvisional bounds a connection's unanswered pops before the next is final. Each keeps later commands waiting for a commit,
+	// so a deep pipeline would outlast its client's timeout, and the client would then drop every reply that it had read.
+	// Repeats of one pop share their commits, and have no such bound.
 	mostProvisional = 16
 
 	errTakeWithdrawn = "UNKNOWN the client had hung up, so the command is being withdrawn"
 )
 
-// noteRemoval is told of a command or block that is being dispatched, and that [command.Taking.IsRevocable].
-func (op *Call) noteRemoval() {
-	if c := op.conn; op.Is(pipeline.PlainWrite) && !c.Tagged() {
-		isLate := c.pipe.HasTaken() && c.pipe.TimeBehind(c.worker.now) >= pipeline.LongestInTurn
-		op.Removes, op.Provisional = true, c.removals < mostProvisional && !isLate
-		op.Impatient.Store(c.pipe.IsImpatient())
-		c.removals++
+// openPops describes a connection's unanswered pops.
+type openPops struct {
+	count int
+	// The last repeats commands, up to the one with the number last, were all the pop that alike stands for.
+	repeats     int
+	last, alike uint64
+}
+
+// notePop is told of a command or block that is being dispatched, and that [command.Taking.IsRevocable]. parsed is nil for a block.
+func (op *Call) notePop(parsed *command.Command) {
+	c, pops := op.conn, &op.conn.pops
+	if !op.Is(pipeline.PlainWrite) || c.Tagged() {
+		return
 	}
+	if parsed != nil && !op.Is(pipeline.ReturnsData) { // it pops one element, which no limit refuses
+		op.Alike = xxhash.Sum64(parsed.Key) ^ xxhash.Sum64String(parsed.Spec.Name)
+	}
+	if op.Alike == 0 || op.Alike != pops.alike || op.Number != pops.last+1 {
+		pops.repeats = 0
+	}
+	op.Removes, op.Provisional = true, pops.count < mostProvisional || pops.repeats >= pops.count
+	op.Impatient.Store(c.pipe.IsImpatient())
+	*pops = openPops{pops.count + 1, pops.repeats + 1, op.Number, op.Alike}
 }
 
 // noteTaken is told of each call that has its final reply.
@@ -39,19 +55,12 @@ func (op *Call) noteTaken() {
 	}
 }
 
-// notePop lets a pop of one element pass others just like it. Which of those is withdrawn makes no difference to the key.
-func (op *Call) notePop(parsed *command.Command) {
-	if op.Removes && !op.Is(pipeline.ReturnsData) {
-		op.Alike = xxhash.Sum64(parsed.Key) ^ xxhash.Sum64String(parsed.Spec.Name)
-	}
-}
-
 // giveVerdict is told of such a call as soon as it has its reply. Waiting until that is sent
 // would keep its keys locked behind earlier replies, which may be waiting for another client's locks.
 func (op *Call) giveVerdict() {
 	c, verdict := op.conn, op.Verdict
 	op.Removes, op.Verdict = false, nil
-	c.removals--
+	c.pops.count--
 	switch {
 	case verdict == nil:
 	case op.refusal() == command.InDoubt:

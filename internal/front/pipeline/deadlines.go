@@ -75,9 +75,6 @@ func (p *Pipeline) HasPlainWrite() bool { return p.sent&PlainWrite != 0 }
 // NoteTaken says that a reply is the only copy of some data.
 func (p *Pipeline) NoteTaken() { p.hasTaken = true }
 
-// HasTaken reports whether there has been such a reply since the client was last owed none.
-func (p *Pipeline) HasTaken() bool { return p.hasTaken }
-
 // IsImpatient reports whether a client that gave up on the pipeline would repeat a write, or drop something that it has taken.
 func (p *Pipeline) IsImpatient() bool { return p.sent&PlainUpdate != 0 || p.hasTaken }
 
@@ -90,7 +87,7 @@ func (p *Pipeline) noteReturn(c *Command) {
 		p.movedAt = p.now
 	}
 	if c.Is(Blocking) { // the commands behind it have waited by their client's choice
-		p.arrival.sentAt, p.behindSince = p.now, p.now
+		p.arrival.sentAt = p.now
 	}
 }
 

@@ -56,9 +56,8 @@ type input struct {
 	// declared has the commands that TALLOW PIPELINE has announced.
 	declared span
 
-	reading     readState
-	behindSince time.Duration
-	marks       []mark
+	reading readState
+	marks   []mark
 	// awaitsSince says that the last mark gets its since once the replies have left.
 	awaitsSince bool
 
@@ -150,7 +149,7 @@ func (p *Pipeline) BeforeSending(now time.Duration, heldBack bool) bool {
 		return true
 	}
 	if p.reading == caughtUp {
-		p.reading, p.behindSince = behind, p.arrival.sentAt
+		p.reading = behind
 	}
 	if last := len(p.marks) - 1; last >= 0 && (p.marks[last].offset == backlog.End || last == mostMarks) {
 		p.marks = p.marks[:last]
@@ -217,11 +216,3 @@ func (p *Pipeline) EndFollowing() {
 
 // SentAt returns when the client sent the next command, as far as is known.
 func (p *Pipeline) SentAt() time.Duration { return p.arrival.sentAt }
-
-// TimeBehind returns for how long the owner has had input that it could not dispatch.
-func (p *Pipeline) TimeBehind(now time.Duration) time.Duration {
-	if p.reading == caughtUp {
-		return 0
-	}
-	return now - p.behindSince
-}

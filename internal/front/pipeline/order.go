@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -45,8 +44,6 @@ const (
 	// mostChainedRanges bounds the ranges that are waited for although they are Waiting themselves, until the connection is idle.
 	// Each may cost a commit, so a deep pipeline would outlast its client's timeout and lose all its replies. See SecureRange.
 	mostChainedRanges = 256
-	// LongestInTurn bounds, for the same reason, how long provisional pops go one at a time.
-	LongestInTurn = 500 * time.Millisecond
 	// mostSearched bounds the earlier commands that an increment looks at.
 	mostSearched = 64
 	// mostIdleQueues is the most queues for which an idle connection keeps memory.
@@ -285,7 +282,6 @@ func (p *Pipeline) refuseWaiting(c *Command, reason command.Error) {
 
 // advance sends on the commands at the front of a queue that have nothing left to wait for, and stores the queue.
 func (p *Pipeline) advance(partition clustermap.PartitionID, q queue) {
-	endsTurns := false
 	for len(q.waiting) > 0 && q.waiting[0].state == Waiting && !p.mustWait(q.waiting[0], &q) {
 		c := q.waiting[0]
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
@@ -294,27 +290,9 @@ func (p *Pipeline) advance(partition clustermap.PartitionID, q queue) {
 		if c.mustHoldWrites() {
 			q.hold(c)
 		}
-		endsTurns = endsTurns || c.needs&anyCommand != 0 && p.now-c.DispatchedAt >= LongestInTurn
 		p.owner.Send(c)
 	}
 	p.keepQueue(partition, q)
-	if endsTurns {
-		p.startLatePops()
-	}
-}
-
-// startLatePops lets the provisional pops that have waited for LongestInTurn go together.
-func (p *Pipeline) startLatePops() {
-	var freed []clustermap.PartitionID
-	for c := p.open.newest; c != nil; c = c.older {
-		if c.needs&anyCommand != 0 && p.now-c.DispatchedAt >= LongestInTurn {
-			c.needs, c.blocker = c.needs&^anyCommand, nil
-			freed = append(freed, c.Partition)
-		}
-	}
-	for _, partition := range slices.Backward(freed) {
-		p.advance(partition, p.queues[partition])
-	}
 }
 
 // keepQueue stores a queue, or drops it if it is idle.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -44,14 +45,31 @@ func TestNothingIsTakenWhileItsReplyWouldWaitForAnotherPartition(t *testing.T) {
 	}
 }
 
-func TestLateTakesOfAPipelineGoTogether(t *testing.T) {
+func TestPopKeepsItsTurnHoweverLongItsPipelineTakes(t *testing.T) {
 	f, release := startWithHeldRead(t)
 	f.backend.lead("c", true)
-	defer f.backend.hold("c")()
-	f.sendBeforeMarker("LPOP a", "LPOP c", "SET b new GET")
+	releaseC := f.backend.hold("c")
+	c := f.sendBeforeMarker("LPOP a", "LPOP c", "SET b new GET")
 	time.Sleep(time.Second / 2)
 	release()
-	f.eventually("the last take runs", func() bool { return f.backend.changesOf("b") == 2 })
+	c.expect("")
+	f.dial().converse("GET b", `"old"`)
+	releaseC()
+}
+
+func TestOnlyRepeatsOfOnePopStayProvisionalDeepInAPipeline(t *testing.T) {
+	const depth = 40
+	for first, want := range map[string]bool{"LPOP a": true, "GETDEL b": false} {
+		f, release := startWithHeldRead(t)
+		f.sendBeforeMarker(append([]string{"LPOP a", first}, slices.Repeat([]string{"LPOP a"}, depth)...)...)
+		f.backend.OnCore(func() {
+			queue := f.backend.queue
+			if got := len(queue) == depth+2 && !slices.ContainsFunc(queue, func(r *call.Request) bool { return r.Take == nil }); got != want {
+				t.Errorf("behind %s, %d pops have started, and all are provisional: %t", first, len(queue), got)
+			}
+		})
+		release()
+	}
 }
 
 // A stock client that gives up on a pipeline drops the replies that it has read.
