@@ -67,17 +67,8 @@ func leapVersions(m *clustermap.Map, from clustermap.Version, era clustermap.Era
 }
 
 // settle notes how far the map has come that the next command is planned on, and that is therefore committed.
-// It leaves out what controllers do with no node present, so that a group that idles on old folders gains no standing.
-func (s *State) settle() {
-	for _, node := range s.Map.Nodes {
-		if !node.Down {
-			s.Settled = max(s.Settled, node.Changed)
-		}
-	}
-	for _, p := range s.Map.Partitions {
-		s.Settled = max(s.Settled, p.Changed)
-	}
-}
+// A group that idles on old folders gains no standing by that.
+func (s *State) settle() { s.Settled = max(s.Settled, s.Map.LastChangeWithNodes()) }
 
 // Needs returns a map that another state must have passed through, if it is to replace this one without loss.
 func (s *State) Needs() clustermap.Stamp {

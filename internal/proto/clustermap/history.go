@@ -39,6 +39,20 @@ func (m *Map) Stamp() Stamp { return m.History().StampAt(m.Version) }
 // Created reports whether the cluster has partitions. Until then it holds nothing that could be lost.
 func (m *Map) Created() bool { return len(m.Partitions) > 0 }
 
+// LastChangeWithNodes returns the last version that changed a partition, or a node that is up. It leaves out what
+// controllers do with no node present, which no node can have relied on, and which a rebuild from the nodes lacks.
+func (m *Map) LastChangeWithNodes() (last Version) {
+	for _, node := range m.Nodes {
+		if !node.Down {
+			last = max(last, node.Changed)
+		}
+	}
+	for _, p := range m.Partitions {
+		last = max(last, p.Changed)
+	}
+	return last
+}
+
 // StampAt returns the stamp of one of h's versions.
 func (h History) StampAt(version Version) Stamp {
 	stamp := Stamp{Cluster: h.Cluster, Version: version}

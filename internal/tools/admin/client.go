@@ -304,8 +304,11 @@ func (c *Client) accept(reply *controller.AdminReply, isOrder bool) (*Cluster, e
 		}
 		c.known = next
 	}
-	if isFirst || isOrder {
+	switch {
+	case isOrder:
 		c.needed = c.known.Version
+	case isFirst:
+		c.needed = c.known.LastChangeWithNodes()
 	}
 	for _, node := range view.Health {
 		c.needed = max(c.needed, min(node.Have, c.known.Version))

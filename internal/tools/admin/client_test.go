@@ -36,16 +36,17 @@ func TestClientFollowsARebuildThatLacksNothingItReliedOn(t *testing.T) {
 		restore               clustermap.Restore
 		want                  error
 	}{
-		"no node had the later maps":    {reported: 10, rebuiltFrom: 10},
-		"a node had one of them":        {reported: 15, rebuiltFrom: 15},
-		"a node's map is lost":          {reported: 15, rebuiltFrom: 14, want: ErrOtherHistory},
-		"the first map is lost":         {rebuiltFrom: 9, want: ErrOtherHistory},
-		"the client's order is lost":    {reported: 10, rebuiltFrom: 19, isOrder: true, want: ErrOtherHistory},
-		"another run's restore is lost": {reported: 10, rebuiltFrom: 19, restore: clustermap.Restore{Attempt: 1, Step: 1}, want: ErrOtherHistory},
+		"no node had the later maps":                         {reported: 10, rebuiltFrom: 10},
+		"a node had one of them":                             {reported: 15, rebuiltFrom: 15},
+		"a node's map is lost":                               {reported: 15, rebuiltFrom: 14, want: ErrOtherHistory},
+		"no node had the first map":                          {rebuiltFrom: 8},
+		"the first map's last change to a partition is lost": {rebuiltFrom: 7, want: ErrOtherHistory},
+		"the client's order is lost":                         {reported: 10, rebuiltFrom: 19, isOrder: true, want: ErrOtherHistory},
+		"another run's restore is lost":                      {reported: 10, rebuiltFrom: 19, restore: clustermap.Restore{Attempt: 1, Step: 1}, want: ErrOtherHistory},
 	} {
 		client, eras := NewClient(nil, peer.Credentials{}), []clustermap.Era{{ID: 1, From: 1}}
 		show := func(m clustermap.Map, have clustermap.Version, isOrder bool) (*Cluster, error) {
-			m.Cluster, m.Partitions = 1, []*clustermap.Partition{{Changed: 1}}
+			m.Cluster, m.Partitions = 1, []*clustermap.Partition{{Changed: 8}}
 			view := &controller.View{Map: m.Since(0), Health: []failover.NodeHealth{{Heard: true, Have: have}}}
 			return client.accept(&controller.AdminReply{View: view}, isOrder)
 		}
