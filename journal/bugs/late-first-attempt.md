@@ -11,6 +11,8 @@
 
 **Cause.** A partition holds an `OOM` in its log only against attempts that are announced as resends, since a caller's own retry must be able to run. The delayed attempt was sent as a first one.
 
+By reading, the adapters share it, and for them an `OOM` before the log will do. [`IFWATCHED`](N2.md) guards only their retries.
+
 | cure, judged by reasoning | why it was not built |
 | --- | --- |
 | Resend the writes in doubt one at a time | Exact, but a deep pipeline would take a commit for each write after every failover |
