@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/calls"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
@@ -138,7 +138,7 @@ func (n *Node) deliver() {
 	for _, l := range out.links {
 		l.flush()
 	}
-	conn.Finish(out.finished)
+	calls.Finish(out.finished)
 	for _, report := range out.reports {
 		report.Passwords = n.config.otherPasswordDigests()
 		n.session.Report(*report)

@@ -15,9 +15,10 @@ const visitedTogether = 256
 
 // Activity implements session.Session.Connection.
 func (c *Conn) Activity() session.Activity {
+	output, inCalls, sent := c.Memory()
 	a := session.Activity{
-		Idle: c.worker.now - max(c.opened, c.receivedAt, c.sentLastAt), Commands: c.pipe.Count(), Blocked: len(c.parked) > 0,
-		InputBytes: len(c.input) + c.ahead.input.bytes, OutputBytes: c.backlog.bytes, CallBytes: c.callBytes, Received: c.received, Sent: c.written,
+		Idle: c.Now() - max(c.opened, c.ReceivedAt(), c.sentLastAt), Commands: c.pipe.Count(), Blocked: c.HasWaits(),
+		InputBytes: len(c.input) + c.ahead.input.Held(), OutputBytes: output, CallBytes: inCalls, Received: c.received, Sent: sent,
 	}
 	if c.pipe.UnderWay() > 0 {
 		a.Idle = 0 // the wait is the server's
@@ -58,7 +59,7 @@ func (s *Server) findClients(ctx context.Context, filter session.Filter, act fun
 	results := make(chan []*session.Listing, 1)
 	for w, conns := range byWorker {
 		for some := range slices.Chunk(conns, visitedTogether) {
-			w.mailbox.post(func() { results <- visitClients(some, filter, act) })
+			w.Post(func() { results <- visitClients(some, filter, act) })
 			select {
 			case found := <-results:
 				all = append(all, found...)

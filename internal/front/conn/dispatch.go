@@ -59,9 +59,8 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		}
 		access.RestrictScript(c.session, parsed, err)
 	}
-	c.worker.counters.Commands.Add(1)
-	op, transaction := c.newCall(), &c.session.Transaction
-	op.spec = parsed.Spec
+	c.worker.stats.Commands.Add(1)
+	op, transaction := c.NewCall(parsed.Spec, c.session.Protocol()), &c.session.Transaction
 	switch {
 	case !c.session.Authenticated():
 		c.answerStranger(op, parsed, args)
@@ -75,7 +74,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	case transaction.Queues(parsed.Spec):
 		c.queue(op, parsed)
 	case !parsed.Spec.Is(command.Local):
-		if op.describe(parsed); op.takeTurn() {
+		if c.describe(op, parsed); op.TakeTurn() {
 			c.handler.Run(op, parsed)
 		}
 	case parsed.Spec.Is(command.PubSub):
@@ -95,7 +94,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 
 func (c *Conn) answerStranger(op *Call, parsed *command.Command, args [][]byte) {
 	if parsed.Spec == nil || !parsed.Spec.Is(command.BeforeAuth) {
-		op.notes |= invalid
+		op.NoteInvalid()
 	}
 	if isWatch(parsed.Spec) {
 		op.Then = c.failWatch
@@ -106,7 +105,7 @@ func (c *Conn) answerStranger(op *Call, parsed *command.Command, args [][]byte) 
 // handleInvalid handles a command that Parse refused.
 func (c *Conn) handleInvalid(op *Call, parsed *command.Command, args [][]byte, err error) {
 	if command.IsTooLong(err) {
-		op.noteTooLarge(parsed.Spec, false)
+		c.noteTooLarge(op, parsed.Spec, false)
 	} else if errors.Is(err, library.ErrShelfUnavailable) || errors.As(err, new(users.DoubtError)) {
 		op.StopFollowers()
 	}
@@ -125,7 +124,7 @@ func (c *Conn) runAcrossSlots(op *Call, parsed *command.Command) bool {
 	if !c.handler.RunsAcrossSlots(parsed.Spec) {
 		return false
 	}
-	if op.describe(parsed); op.takeTurn() {
+	if c.describe(op, parsed); op.TakeTurn() {
 		c.handler.RunAcrossSlots(op, parsed)
 	}
 	return true
@@ -133,7 +132,7 @@ func (c *Conn) runAcrossSlots(op *Call, parsed *command.Command) bool {
 
 // refuseCommand answers a command that will not be run or queued. Spec is nil if the command is unknown.
 func (c *Conn) refuseCommand(op *Call, spec *command.Spec, err error) {
-	op.notes |= invalid
+	op.NoteInvalid()
 	transaction := &c.session.Transaction
 	if isWatch(spec) && !transaction.Open() {
 		op.Then = c.failWatch
@@ -151,7 +150,7 @@ func (c *Conn) askSession(op *Call, args [][]byte) bool {
 	if !handled {
 		return false
 	}
-	op.protocol = c.session.Protocol() // HELLO answers in the protocol that it chose
+	op.SetProtocol(c.session.Protocol()) // HELLO answers in the protocol that it chose
 	op.Answer(reply)
 	if c.session.Quit() {
 		c.stopReading()
@@ -199,7 +198,7 @@ func (c *Conn) acl(op *Call, parsed *command.Command, args [][]byte) {
 		return
 	}
 	c.pipe.Describe(&op.Command, writeTraits(true, false, false), command.Staging{}, nil)
-	if op.takeTurn() && op.Span(true) {
+	if op.TakeTurn() && op.Span(true) {
 		op.Go(true, c.Admin().ACL(args))
 	}
 }
@@ -210,3 +209,6 @@ var aclSpec = command.Lookup([]byte("acl"))
 func (c *Conn) changesUsers(parsed *command.Command) bool {
 	return parsed.Spec == aclSpec && !c.Tagged() && users.IsChange(parsed.Args)
 }
+
+// newCall returns a call that is counted under no command.
+func (c *Conn) newCall() *Call { return c.NewCall(nil, c.session.Protocol()) }

@@ -46,19 +46,19 @@ func (c *Conn) awaitSureUsers(parsed *command.Command, err error) (ready bool, r
 func (c *Conn) waitForUsers(current *users.Snapshot, parsed *command.Command) bool {
 	wait := c.doubtWait
 	if !c.waitsInDoubt() {
-		wait = &doubtWait{reason: current.Doubt, command: c.pipe.Count() + 1, began: c.worker.now}
+		wait = &doubtWait{reason: current.Doubt, command: c.pipe.Count() + 1, began: c.Now()}
 	}
 	config := &c.worker.server.config
 	since, limit := c.pipe.SentAt(), config.RequestTimeout
 	if c.pipe.HasPlainWrite() || c.isPlainWrite(parsed) {
 		limit = config.PlainWriteTimeout
-	} else if c.MayPark(parsed) && !c.worker.server.draining.Load() {
+	} else if c.MayPark(parsed) && !c.worker.server.host.Draining.Load() {
 		timeout, _ := parsed.Timeout() // a bad one is refused either way
 		since, limit = wait.began, max(timeout, config.PlainWriteTimeout)
 	} else if slices.Contains(subscribeSpecs, parsed.Spec) && c.sitsOutOutages() {
-		since = c.worker.now
+		since = c.Now()
 	}
-	patience, left := limit-(c.worker.now-since), c.UntilHangUp().Done()
+	patience, left := limit-(c.Now()-since), c.UntilHangUp().Done()
 	if !c.MayPark(parsed) && !slices.Contains(subscribeSpecs, parsed.Spec) {
 		left = nil
 	}
@@ -68,7 +68,7 @@ func (c *Conn) waitForUsers(current *users.Snapshot, parsed *command.Command) bo
 	c.doubtWait = wait
 	c.NewPart(func(part *Call) {
 		part.Release()
-		wait.ended = c.worker.now
+		wait.ended = c.Now()
 	}).Go(false, func(ctx context.Context) ([]byte, error) {
 		select {
 		case <-current.Replaced():

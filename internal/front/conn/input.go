@@ -15,14 +15,9 @@ func (c *Conn) receive(data []byte) {
 	if c.stopped {
 		return
 	}
-	c.worker.counters.BytesIn.Add(uint64(len(data)))
-	c.touch()
+	c.worker.stats.BytesIn.Add(uint64(len(data)))
 	c.received, c.lastRead = c.received+uint64(len(data)), len(data)
-	c.receivedAt, c.unlucky = c.worker.now, c.worker.strain.draw()
-	if len(c.parked) > 0 {
-		c.heardAt.Store(int64(c.receivedAt))
-	}
-	c.pipe.Arrive(c.worker.now, c.earliestArrival(), c.midRequest())
+	c.NoteInput(c.midRequest())
 	switch {
 	case c.heldBack && c.keepAhead(data):
 	case len(c.input) > 0:
@@ -47,8 +42,17 @@ func (c *Conn) runBehindBuffered(data []byte) {
 
 // midRequest reports whether the client has begun a request that the connection is not done with.
 func (c *Conn) midRequest() bool {
-	return len(c.input) > 0 || c.skipper.Active() || !c.ahead.input.empty()
+	return len(c.input) > 0 || c.skipper.Active() || !c.ahead.input.IsEmpty()
 }
+
+// paused reports whether the next request must wait. One that will be refused unread need not.
+func (c *Conn) paused() bool { return c.ahead.overflow == nil && c.IsPaused() }
+
+// unfinishedBytes is what the connection holds until the client sends more.
+func (c *Conn) unfinishedBytes() int { return cap(c.input) + c.session.Transaction.Bytes() }
+
+// maxIdleBytes is what a connection may hold for as long as it likes.
+const maxIdleBytes = 64 << 10
 
 // requestCopies is how often a request is held just after its last byte has come: as input, encoded, and on its way onward.
 const requestCopies = 3
@@ -62,7 +66,7 @@ func (c *Conn) growInput(size int) {
 	// the last doubling from overshooting.
 	size = max(size, cap(c.input)*5/4, min(2*cap(c.input), c.parser.Needed()))
 	large := !c.heldBack && max(len(c.input), c.parser.Needed()) > maxIdleBytes
-	if large && !c.hasMemory(size-cap(c.input)) {
+	if large && !c.HasMemory(size-cap(c.input)) {
 		c.skipRequest(c.input, command.ErrNoMemoryForRequest)
 		c.runBuffered()
 		return
@@ -95,7 +99,7 @@ func (c *Conn) run(data []byte) (rest []byte) {
 		size, err := c.runFirst(data)
 		switch {
 		case err != nil:
-			c.worker.counters.ProtocolErrors.Add(1)
+			c.worker.stats.ProtocolErrors.Add(1)
 			c.fail("ERR " + err.Error())
 		case size == 0 && !c.stopped:
 			return data
@@ -119,7 +123,7 @@ func (c *Conn) runFirst(data []byte) (size int, err error) {
 	args, size, err := c.parser.Parse(data, c.worker.args[:], c.session.Limits())
 	switch {
 	case err != nil && errors.As(err, new(resp.LimitError)):
-		c.worker.counters.ProtocolErrors.Add(1)
+		c.worker.stats.ProtocolErrors.Add(1)
 		c.skipRequest(data, command.Error("ERR "+err.Error()))
 		return c.skipper.Skip(data)
 	case len(args) > 0 && !c.dispatch(args):
@@ -149,7 +153,7 @@ func (c *Conn) skipRequest(data []byte, reason command.Error) {
 	if inBlock {
 		c.blockStart.note(returnsData, true)
 	}
-	op.noteTooLarge(spec, returnsData && !inBlock || c.Tagged())
+	c.noteTooLarge(op, spec, returnsData && !inBlock || c.Tagged())
 	c.refuseCommand(op, spec, reason)
 	c.session.NoteRefusal(spec, nil)
 	c.endCommand()

@@ -16,7 +16,8 @@ import (
 
 // A publication is the call of a PUBLISH. It is apart from the Call, which may be another command's by the time that the relay answers.
 type publication struct {
-	op *Call // nil once it has been answered
+	conn *Conn
+	op   *Call // nil once it has been answered
 	command.Message
 }
 
@@ -33,9 +34,9 @@ func (c *Conn) publish(op *Call, parsed *command.Command) {
 	if op.Admit(clustermap.SlotOf(message.Channel), pipeline.NoPartition) != command.NotRefused {
 		return
 	}
-	p := &publication{op: op, Message: message}
-	op.publication = p
-	op.start(len(message.Channel)+2*len(message.Payload), false)
+	p := &publication{conn: c, op: op, Message: message}
+	op.GiveUp = func() { p.settle(0, pubsub.ErrMayBeSent) }
+	op.Begin(len(message.Channel)+2*len(message.Payload), false)
 	if op.Pass(true) {
 		p.send()
 		return
@@ -50,7 +51,7 @@ func (p *publication) resume(refusal error) {
 	case op == nil:
 	case refusal != nil:
 		p.settle(0, refusal)
-	case op.obey(op.RefusalAfterWait()) == command.NotRefused:
+	case op.Obey(op.RefusalAfterWait()) == command.NotRefused:
 		p.send()
 	default:
 		p.op = nil
@@ -58,7 +59,7 @@ func (p *publication) resume(refusal error) {
 }
 
 func (p *publication) send() {
-	c := p.op.conn
+	c := p.conn
 	c.relay().Publish(p.Message, func(subscribers int64, err error) { c.Post(func() { p.settle(subscribers, err) }) })
 }
 
@@ -72,12 +73,6 @@ func (p *publication) settle(subscribers int64, err error) {
 	default:
 		op.Answer(resp.AppendInt(op.Reply.Body, subscribers))
 	}
-}
-
-// expire gives up on the hubs.
-func (p *publication) expire() (hasActed bool) {
-	p.op.conn.Post(func() { p.settle(0, pubsub.ErrMayBeSent) })
-	return true
 }
 
 // waitsForMessages holds back a block or script whose messages could pass earlier ones.

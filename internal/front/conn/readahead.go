@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/buffers"
+	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -22,18 +24,18 @@ const (
 
 // A readAhead is the input behind the request at which a plain connection is paused. While there is any, the connection is held back.
 type readAhead struct {
-	input backlog
+	input buffers.Queue
 	// overflow is set while all requests are refused, which lasts until the client reads.
 	overflow *overflow
 	timed    bool
 }
 
 // isJammed reports whether the connection can go on only once its client reads.
-func (c *Conn) isJammed() bool { return c.heldBack && !c.Tagged() && c.hasTooMuchUnread() }
+func (c *Conn) isJammed() bool { return c.heldBack && !c.Tagged() && c.HasTooMuchUnread() }
 
 func (c *Conn) hasMemoryAhead() bool {
-	bytes := c.ahead.input.bytes
-	return bytes < maxIdleBytes || bytes < maxReadAheadBytes && !c.account.Strained(c.heldBytes())
+	bytes := c.ahead.input.Held()
+	return bytes < maxIdleBytes || bytes < maxReadAheadBytes && !c.IsStrained()
 }
 
 // wantsInput reports whether the socket should be read.
@@ -42,18 +44,18 @@ func (c *Conn) wantsInput() bool {
 		return true
 	}
 	if !c.isJammed() { // a client on TLS may say that it leaves, and hang up only once that has been read
-		return c.worker.server.config.TLS != nil && !c.Tagged() && len(c.input)+c.ahead.input.bytes < maxIdleBytes
+		return c.worker.server.config.TLS != nil && !c.Tagged() && len(c.input)+c.ahead.input.Held() < maxIdleBytes
 	}
 	wait := readAheadAfter
 	if !c.hasMemoryAhead() {
 		wait = overflowAfter
 	}
-	left := c.lastOutput + wait - c.worker.now
+	left := c.lastOutput + wait - c.Now()
 	if left > 0 && !c.ahead.timed {
 		c.ahead.timed = true
-		c.worker.after(left, func() {
+		c.worker.After(left, func() {
 			c.ahead.timed = false
-			c.touch()
+			c.Touch()
 		})
 	}
 	return left <= 0
@@ -62,15 +64,15 @@ func (c *Conn) wantsInput() bool {
 // keepAhead takes input that the connection has read ahead, and reports whether it did.
 func (c *Conn) keepAhead(data []byte) bool {
 	a, jammed := &c.ahead, c.isJammed()
-	if !jammed && a.input.empty() {
+	if !jammed && a.input.IsEmpty() {
 		return false
 	}
-	if jammed && a.overflow == nil && !c.hasMemoryAhead() && c.worker.now-c.lastOutput >= overflowAfter {
+	if jammed && a.overflow == nil && !c.hasMemoryAhead() && c.Now()-c.lastOutput >= overflowAfter {
 		a.overflow = &overflow{conn: c}
 		c.worker.server.complain("refusing the rest of a pipeline whose client does not read", "client", c.session.ID())
 	}
 	if len(data) > 0 {
-		a.input.push(segment{data: data})
+		a.input.Push(buffers.Segment{Data: data})
 	}
 	return true
 }
@@ -79,15 +81,15 @@ func (c *Conn) keepAhead(data []byte) bool {
 func (c *Conn) resumeInput() {
 	c.runBuffered()
 	ahead := &c.ahead.input
-	if c.heldBack || ahead.empty() {
+	if c.heldBack || ahead.IsEmpty() {
 		return
 	}
-	piece := ahead.front()
-	ahead.consume(len(piece))
+	piece := ahead.Front()
+	ahead.Consume(len(piece))
 	c.runBehindBuffered(piece)
-	if !c.heldBack && !ahead.empty() {
+	if !c.heldBack && !ahead.IsEmpty() {
 		c.heldBack = true
-		c.touch()
+		c.Touch()
 	}
 }
 
@@ -101,7 +103,7 @@ func (c *Conn) followDrain() {
 	}
 }
 
-// An overflow is a run of refusals, which one call sends as its [Pieces].
+// An overflow is a run of refusals, which one call sends as its [calls.Pieces].
 type overflow struct {
 	conn  *Conn
 	call  *Call
@@ -129,18 +131,18 @@ func (o *overflow) add(spec *command.Spec, args [][]byte) {
 		c.pipe.AddToRun()
 	} else {
 		o.call = c.newCall()
-		if o.call.pieces = o; o.follows {
+		if o.follows {
 			c.pipe.StopForDrain(&o.call.Command)
 		} else {
 			o.call.StopFollowers()
 		}
-		o.call.AnswerRendered(o.call.Reply.Body)
+		o.call.AnswerInPieces(o)
 	}
 	if isPipelineDeclaration(args) { // it must hold for the rest of that pipeline too
 		_ = c.declarePipeline(args)
 	}
 	if isWatch(spec) {
-		o.call.noteFailedWatch()
+		c.noteFailedWatch(o.call)
 	}
 }
 
@@ -151,7 +153,7 @@ func (o *overflow) Next(done func(piece []byte, more bool, err error)) {
 	if o.follows {
 		reply = outOfTurnReply
 	}
-	count := min(o.count, writeSize/len(reply))
+	count := min(o.count, transport.WriteSize/len(reply))
 	o.count -= count
 	done(bytes.Repeat(reply, count), o.count > 0, nil)
 }

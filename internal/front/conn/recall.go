@@ -8,21 +8,12 @@ import "context"
 // recallRounds returns once the present rounds of Tallow's own clients have returned, or ctx ends. Their next ones keep their age.
 func (s *Server) recallRounds(ctx context.Context) {
 	s.awaitReviews(ctx, s.visitAll(func(c *Conn) {
-		for _, wait := range c.parked {
+		for wait := range c.Waits() {
 			if c.Tagged() {
-				c.noteEnding(wait)
-				wait.timeOut()
+				wait.Recall()
 			}
 		}
 	}))
-}
-
-// noteEnding has awaitReviews wait for a parked call.
-func (c *Conn) noteEnding(wait *parkedCall) {
-	if !wait.isEnding {
-		wait.isEnding = true
-		c.worker.server.deniedWaits.Add(1)
-	}
 }
 
 // RoundGate returns what the goroutine of a parked call must pass before each round. That returns true once

@@ -68,7 +68,8 @@ func (c *Conn) AwaitFlush(op *Call, known int64) {
 		op.Refuse("ERR this server keeps no scripts")
 		return
 	}
-	op.Go(false, func(ctx context.Context) ([]byte, error) {
+	ctx := c.UntilHangUp()
+	op.Go(false, func(context.Context) ([]byte, error) {
 		return resp.AppendInt(nil, scripts.AwaitFlush(ctx, id, known)), nil
 	})
 }
@@ -80,5 +81,5 @@ func (c *Conn) script(op *Call, parsed *command.Command) {
 		c.handler.Run(op, parsed)
 		return
 	}
-	op.AnswerAside(scripts.Answerer(parsed.Args, op.reserveAside))
+	op.AnswerAside(scripts.Answerer(parsed.Args, op.ReserveAside))
 }

@@ -1,14 +1,18 @@
-// Package conn serves Redis clients, for a node and for the gateway alike. It takes bytes from package
-// transport, parses requests, keeps sessions and MULTI blocks, puts replies in order, and
-// bounds the memory and time that a client can take. A [Handler] runs the commands.
+// Package conn serves Redis clients, for a node and for the gateway alike. It turns a connection's bytes into commands,
+// and decides who answers each: the session, the open MULTI block, a subscription, or the [Handler].
 //
 // A request takes this path:
 //
-//	transport -> Conn.receive -> Conn.dispatch -> Handler.Run -> Call.Submit or Call.Start
-//	Finish -> mailbox -> Call.returned -> Call.Answer -> Conn.flush -> transport
+//	transport ─> Conn.receive ─> Conn.dispatch ─> Handler.Run ─> package calls, which brings the reply back
 //
-// A Conn holds the protocol's state and knows nothing of system calls. It belongs
-// to one worker, which runs on one goroutine at a time, so neither needs a lock.
+// Dispatch (dispatch.go) either starts a command or leaves it in the input, to be tried again. It leaves one that must
+// wait: for users that are in doubt (doubt.go), for earlier commands or an overload (order.go), for its script
+// (scripts.go), or for memory. The socket is then not read, so TCP holds the client back. The exception is a client that
+// reads no reply until it has written everything (readahead.go).
+//
+// Whatever happens to a connection only marks it. Its worker then calls Conn.advance once in the turn, which sends the
+// replies that are ready, resumes the input, and ends the connection if it is done (ending.go, stall.go, stop.go).
+// A Conn belongs to that one worker, which runs on one goroutine at a time, so neither needs a lock.
 package conn
 
 import (
@@ -17,13 +21,13 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"lanternfall.example/tallow/internal/base/budget"
 	"lanternfall.example/tallow/internal/front/admin"
+	"lanternfall.example/tallow/internal/front/calls"
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/front/stats"
 	"lanternfall.example/tallow/internal/front/transport"
@@ -37,12 +41,8 @@ type Server struct {
 	sessions   *session.Host
 	started    time.Time
 	complaints rate.Sometimes
-	budget     *budget.Budget
-
-	parked      atomic.Int64
-	deniedWaits atomic.Int64 // the parked calls that are being ended for their users
-	draining    atomic.Bool
-	stats       *stats.Recorder
+	host       calls.Host
+	stats      *stats.Recorder
 }
 
 // NewServer returns a server that does nothing until Serve is called.
@@ -53,7 +53,11 @@ func NewServer(config Config, service Service) *Server {
 		service:    service,
 		started:    time.Now(),
 		complaints: rate.Sometimes{Interval: time.Second},
-		budget:     budget.New(config.BufferBytes),
+	}
+	s.host.Backend, s.host.Budget, s.host.SlowLog, s.host.Clock = service.Backend, budget.New(config.BufferBytes), config.SlowLog, s.clock
+	s.host.Limits = calls.Limits{
+		MaxPipeline: config.MaxPipeline, MaxPipelineBytes: config.MaxPipelineBytes, StartedCallBytes: config.StartedCallBytes,
+		StallTimeout: config.StallTimeout, PlainWriteTimeout: config.PlainWriteTimeout,
 	}
 	s.transport = transport.NewServer(transport.Config{
 		NewWorker: s.newWorker, TLS: config.TLS, Loops: config.Loops, Host: config.Host, Portable: config.Portable,
@@ -115,7 +119,7 @@ func (s *Server) complain(message string, attributes ...any) {
 }
 
 // Budget returns the account of Config.BufferBytes, for a service that holds more for its clients than their calls.
-func (s *Server) Budget() *budget.Budget { return s.budget }
+func (s *Server) Budget() *budget.Budget { return s.host.Budget }
 
 // Recorder returns the server's counts.
 func (s *Server) Recorder() *stats.Recorder { return s.stats }
@@ -124,7 +128,7 @@ func (s *Server) gauges() stats.Gauges {
 	accepted, rejected := s.transport.Arrivals()
 	return stats.Gauges{
 		Connections: s.transport.Connections(), MostConnections: int64(s.mostConnections()), Accepted: accepted, Rejected: rejected,
-		Blocked: s.parked.Load(), BufferedBytes: s.budget.Used(),
+		Blocked: s.host.Parked.Load(), BufferedBytes: s.host.Budget.Used(),
 	}
 }
 

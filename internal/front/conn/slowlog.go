@@ -15,13 +15,6 @@ func (c *Conn) concernsSlowLog(spec *command.Spec) bool {
 	return (spec == slowlogSpec || spec == configSpec) && !c.Tagged()
 }
 
-// logIfSlow takes a call that the core has finished.
-func (op *Call) logIfSlow() {
-	if log := op.worker.server.config.SlowLog; op.Ran > 0 && log != nil && log.Wants(op.Ran) {
-		log.Add(op.Payload, op.Ran, op.sender)
-	}
-}
-
 // MayActAsGateway reports whether the connection's user has all permissions.
 func (c *Conn) MayActAsGateway() bool { return access.RestrictedUser(c.session) == nil }
 

@@ -1,10 +1,6 @@
 package conn
 
-import "time"
-
-// briefStall replaces StallTimeout for a connection that holds more than its share of a tight budget,
-// unless closing it would lose data that a write has removed.
-const briefStall = 2 * time.Second
+import "lanternfall.example/tallow/internal/front/calls"
 
 // noteProgress is told that the client has taken output. A stranger cannot restart the stall clock.
 func (c *Conn) noteProgress() {
@@ -15,11 +11,11 @@ func (c *Conn) noteProgress() {
 
 func (c *Conn) noteInput() {
 	if c.session.Authenticated() {
-		c.lastProgress = c.worker.now
+		c.lastProgress = c.Now()
 	}
 }
 
-func (c *Conn) restartStallClock() { c.lastProgress, c.lastOutput = c.worker.now, c.worker.now }
+func (c *Conn) restartStallClock() { c.lastProgress, c.lastOutput = c.Now(), c.Now() }
 
 // isOverdue does not count input that is thrown away, or a client could hold its replies, and a stop, for good.
 func (c *Conn) isOverdue() bool {
@@ -27,12 +23,12 @@ func (c *Conn) isOverdue() bool {
 	if c.stopped || c.ahead.overflow != nil {
 		since = c.lastOutput
 	}
-	return c.worker.now-since >= c.worker.server.config.StallTimeout
+	return c.Now()-since >= c.worker.server.config.StallTimeout
 }
 
 // awaitsClient reports whether the connection ties up something that only the client can free.
 func (c *Conn) awaitsClient() bool {
-	if c.state == lingering || !c.session.Authenticated() || c.congested() {
+	if c.state == lingering || !c.session.Authenticated() || c.IsCongested() {
 		return true
 	}
 	return !c.heldBack && !c.stopped && (c.midRequest() || c.unfinishedBytes() > maxIdleBytes)
@@ -44,27 +40,23 @@ func (c *Conn) watchForStall() {
 		return
 	}
 	c.restartStallClock()
-	c.stallTimer = c.worker.after(c.stallCheckPeriod(), c.checkForStall)
-}
-
-func (c *Conn) stallCheckPeriod() time.Duration {
-	return min(c.worker.server.config.StallTimeout, briefStall) / 2
+	c.stallTimer = c.worker.After(c.worker.server.host.StallCheckPeriod(), c.checkForStall)
 }
 
 func (c *Conn) checkForStall() {
-	stalled := c.worker.now - c.lastProgress
+	stalled := c.Now() - c.lastProgress
 	overdue := c.isOverdue()
 	switch {
 	case c.state >= orphaned || !c.awaitsClient():
 		c.stallTimer = nil
 	case c.state == lingering && overdue:
 		c.close()
-	case overdue, stalled >= briefStall && c.owed != owesTaken && c.account.Strained(c.heldBytes()):
+	case overdue, stalled >= calls.BriefStall && !c.OwesTakenData() && c.IsStrained():
 		c.evict("it stalled: no password given, replies unread, or a request unfinished")
 	default:
 		if c.heldBack {
-			c.touch() // its socket is not watched, and wantsPiece must hear of input
+			c.Touch() // its socket is not watched, and wantsPiece must hear of input
 		}
-		c.stallTimer.Reset(c.stallCheckPeriod())
+		c.stallTimer.Reset(c.worker.server.host.StallCheckPeriod())
 	}
 }

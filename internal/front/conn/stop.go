@@ -25,7 +25,7 @@ const (
 // more of their commands, and returns once those that have written have been sent their replies, or have stalled.
 // The service must go on meanwhile.
 func (s *Server) Drain() {
-	s.draining.Store(true)
+	s.host.Draining.Store(true)
 	s.transport.TakeNoMore()
 	for began := time.Now(); s.transport.Connections() > 0; time.Sleep(drainPoll) {
 		waited := time.Since(began)
@@ -65,23 +65,21 @@ func (c *Conn) windDown(waited time.Duration) (owes bool) {
 	if c.Tagged() {
 		return c.owesPieces()
 	}
-	if len(c.parked) > 0 {
-		c.reviewParked()
-	}
+	c.ReviewParked()
 	// What the kernel has yet to send is lost if the client sends more to a closed socket.
-	unsent := c.calls > 0 || !c.sendLast() || c.socket.UnsentBytes() > 0
+	unsent := c.Calls() > 0 || !c.sendLast() || c.socket.UnsentBytes() > 0
 	late := waited >= c.grace()
-	silent := c.worker.now-c.receivedAt >= pipelineGap && !c.midRequest() && c.socket.UnreadBytes() == 0
+	silent := c.Now()-c.ReceivedAt() >= pipelineGap && !c.midRequest() && c.socket.UnreadBytes() == 0
 	switch between := silent && !c.inTransaction() && c.pipe.Blocker() == nil; { // the blocker may be a WATCH
-	case between && !unsent && !c.hasWritten && c.state == serving:
+	case between && !unsent && !c.HasWritten() && c.state == serving:
 		c.close()
 	case between || late:
 		c.stopReading()
 	}
 	if unsent {
-		c.lingersSince = c.worker.now
+		c.lingersSince = c.Now()
 	}
-	return (unsent || c.mayBeReading()) && c.hasWritten || !late && !c.stopped
+	return (unsent || c.mayBeReading()) && c.HasWritten() || !late && !c.stopped
 }
 
 // grace is how long after the signal the connection may start commands. A writer that waits for the server is not to blame
@@ -89,9 +87,9 @@ func (c *Conn) windDown(waited time.Duration) (owes bool) {
 func (c *Conn) grace() time.Duration {
 	config := &c.worker.server.config
 	grace := max(config.ShutdownGrace, leastGrace)
-	writerWaits := c.hasWritten && (c.heldBack || c.pipe.Blocker() != nil || c.socket.UnreadBytes() > 0)
-	awaitsWatch := c.pipe.Blocker() != nil && callOrNil(c.pipe.Blocker()).has(watching)
-	transactionMoves := c.inTransaction() && (c.calls > 0 || c.worker.now-c.lastOutput < grace)
+	writerWaits := c.HasWritten() && (c.heldBack || c.pipe.Blocker() != nil || c.socket.UnreadBytes() > 0)
+	awaitsWatch := c.pipe.Blocker() != nil && c.pipe.Blocker().Number == c.latestWatch && c.latestWatch != 0
+	transactionMoves := c.inTransaction() && (c.Calls() > 0 || c.Now()-c.lastOutput < grace)
 	if !c.stopped && (writerWaits || awaitsWatch || transactionMoves) {
 		return max(grace, config.StallTimeout)
 	}
@@ -104,10 +102,10 @@ func (c *Conn) inTransaction() bool { return !c.session.Transaction.Empty() }
 // owesPieces reports whether Tallow's own client has yet to fetch a long reply, or has just had its end. Another replica can give it any other.
 // If that broke off, a gateway would have to cut a pipeline short, with the replies of its writes.
 func (c *Conn) owesPieces() bool {
-	if len(c.longReplies) > 0 {
-		c.lingersSince = c.worker.now
+	if c.HasLongReplies() {
+		c.lingersSince = c.Now()
 	}
-	return c.lingersSince > 0 && c.worker.now-c.lingersSince < closingGrace
+	return c.lingersSince > 0 && c.Now()-c.lingersSince < closingGrace
 }
 
 // mayBeReading reports whether a stopped connection's client may have replies left to read. One that still writes has not come to their end.
@@ -115,12 +113,12 @@ func (c *Conn) mayBeReading() bool {
 	if c.state != lingering {
 		return c.stopped && c.state == serving
 	}
-	now := c.worker.now
+	now := c.Now()
 	return now-max(c.lingersSince, c.lastProgress) < closingGrace && now-c.lingersSince < c.worker.server.config.StallTimeout
 }
 
 // awaitsGap reports whether a stopping server keeps the connection's replies until its client is silent.
 // One that got them would begin its next pipeline at once. A full pipeline needs them in order to go on.
 func (c *Conn) awaitsGap() bool {
-	return c.worker.server.draining.Load() && !c.Tagged() && !c.stopped && !c.heldBack && !c.inputEnded && !c.inTransaction()
+	return c.worker.server.host.Draining.Load() && !c.Tagged() && !c.stopped && !c.heldBack && !c.inputEnded && !c.inTransaction()
 }

@@ -1,19 +1,26 @@
 package conn
 
 import (
+	"net"
 	"testing"
 	"time"
 
 	"lanternfall.example/tallow/internal/front/session"
+	"lanternfall.example/tallow/internal/front/transport"
 )
 
 // A client whose connection ends after its WATCH may send the block on another, unguarded.
 func TestGraceOfAStopCountsFromTheReplyOfAWatch(t *testing.T) {
-	line := &Conn{worker: &worker{server: new(Server), now: time.Hour}}
-	at := func(seconds time.Duration) { line.worker.now = time.Hour + seconds*time.Second }
+	server, now := NewServer(Config{}, Service{Open: func(*Conn) Handler { return nil }}), time.Hour
+	server.sessions, server.host.Clock = session.NewHost(session.Config{}), func() time.Duration { return now }
+	w := server.newWorker(transport.Thread{Wake: func() {}})
+	line := w.Open(nil, new(net.TCPAddr), new(net.TCPAddr)).(endpoint).conn
+	at := func(seconds time.Duration) {
+		now = time.Hour + seconds*time.Second
+		w.BeginInput()
+	}
 	config := &line.worker.server.config
 	config.ShutdownGrace, config.StallTimeout = 2*time.Second, time.Minute
-	line.session = session.NewHost(session.Config{}).Open("client:1", "server:2")
 	expect := func(when string, want time.Duration) {
 		t.Helper()
 		if got := line.grace(); got != want {
@@ -21,13 +28,13 @@ func TestGraceOfAStopCountsFromTheReplyOfAWatch(t *testing.T) {
 		}
 	}
 	watch := line.newCall()
-	watch.notes |= watching
+	line.latestWatch = watch.Number
 	watch.HoldBackLaterCommands()
 	expect("while the WATCH is under way", time.Minute)
 
 	at(5)
-	watch.settle()
-	watch.Release()
+	watch.Then = (*Call).Release
+	watch.Answer(nil)
 	if err := line.session.Transaction.Watch([]byte("key"), 1); err != nil {
 		t.Fatal(err)
 	}

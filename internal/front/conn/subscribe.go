@@ -22,7 +22,7 @@ func (c *Conn) relay() *pubsub.Relay { return c.worker.server.config.Relay }
 // openPushes also holds back all messages until a command's reply has left.
 func (c *Conn) openPushes(behind *Call) *subscriber.Subscriber {
 	if c.pushesHeldBehind = behind.Number; c.pushes == nil {
-		touch := c.touch
+		touch := c.Touch
 		c.pushes = subscriber.New(c.relay(), c.session, func() { c.Post(touch) }, func(cause error) { c.Post(func() { c.evictSubscriber(cause) }) })
 	}
 	return c.pushes
@@ -76,7 +76,7 @@ func (c *Conn) answerSubscriber(op *Call, parsed *command.Command) bool {
 }
 
 func (c *Conn) subscribe(op *Call, change subscriber.Change) {
-	if !c.hasMemory(change.Bytes()) {
+	if !c.HasMemory(change.Bytes()) {
 		c.refuseSubscription(op, pubsub.ErrTooManySubscriptions)
 		return
 	}
@@ -84,7 +84,7 @@ func (c *Conn) subscribe(op *Call, change subscriber.Change) {
 	added, reply := p.Subscribe(change)
 	op.HoldBackLaterCommands()
 	go func() {
-		err := p.Register(ctx, added, func() bool { return sitsOut && !server.draining.Load() })
+		err := p.Register(ctx, added, func() bool { return sitsOut && !server.host.Draining.Load() })
 		c.Post(func() {
 			if err != nil || c.state >= orphaned {
 				p.Leave(added...)
@@ -102,7 +102,7 @@ func (c *Conn) subscribe(op *Call, change subscriber.Change) {
 // At a node it never does, since another node may serve the client.
 func (c *Conn) sitsOutOutages() bool {
 	server := c.worker.server
-	return server.config.Users.Forward != nil && !server.draining.Load()
+	return server.config.Users.Forward != nil && !server.host.Draining.Load()
 }
 
 // refuseSubscription closes the connection without a reply if the refusal may pass. A plain server never gives such an error, so
@@ -140,7 +140,7 @@ func (c *Conn) ServeRelay(op *Call) {
 		return
 	}
 	c.openPushes(op).ServeRelay(config.Hub, access.RelayGuard(config.Users, c.session.Login(), nil), func() subscriber.Charge {
-		c.touch()
+		c.Touch()
 		return charge{c, c.NewPart(nil)}
 	})
 	op.Answer(resp.AppendOK(op.Reply.Body))
@@ -152,19 +152,19 @@ type charge struct {
 	part *Call
 }
 
-func (c charge) Add(bytes int) { c.part.hold(bytes) }
-func (c charge) Release()      { c.conn.Post(func() { c.part.Release(); c.conn.touch() }) }
+func (c charge) Add(bytes int) { c.part.Hold(bytes) }
+func (c charge) Release()      { c.conn.Post(func() { c.part.Release(); c.conn.Touch() }) }
 
 // sendPushes follows a flush, and closes a connection that has fallen too far behind.
 func (c *Conn) sendPushes() {
-	c.pushes.Settle(pushOutput{c})
-	switch head := c.nextReply(); {
+	c.pushes.Settle(c.PushOutput())
+	switch head := c.pipe.Next(); {
 	case c.stopped:
 		c.pushes.CloseHubLink()
 	case head != nil && (head.HasReply() || head.Number <= c.pushesHeldBehind):
 	case !c.hasSureUser(): // reviewUser comes back to them
 	default:
-		if err := c.pushes.Deliver(pushOutput{c}); errors.Is(err, pubsub.ErrFellBehind) {
+		if err := c.pushes.Deliver(c.PushOutput()); errors.Is(err, pubsub.ErrFellBehind) {
 			c.evictSubscriber(err)
 		} else if err != nil {
 			c.disconnect()
@@ -177,25 +177,3 @@ func (c *Conn) closePushes() {
 		c.stopReading()
 	}
 }
-
-// pushOutput implements [subscriber.Output].
-type pushOutput struct{ c *Conn }
-
-func (o pushOutput) Write(data []byte) error {
-	w := o.c.worker
-	if w.output = append(w.output, data...); len(w.output) < writeSize {
-		return nil
-	}
-	return o.Flush()
-}
-
-func (o pushOutput) WriteShared(data []byte) (waits bool, err error) {
-	if err = o.Flush(); err == nil {
-		err = o.c.send(segment{data: data, shared: true})
-	}
-	return err == nil && !o.c.backlog.empty(), err
-}
-
-func (o pushOutput) Flush() error                { return o.c.sendOutput() }
-func (o pushOutput) Backlog() (int, int)         { return o.c.backlog.bytes, o.c.backlog.sharedSegments }
-func (o pushOutput) IsOverBudget(bytes int) bool { return o.c.account.Strained(bytes) }

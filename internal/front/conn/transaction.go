@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/budget"
+	"lanternfall.example/tallow/internal/front/calls"
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -24,7 +25,7 @@ func (c *Conn) queue(op *Call, parsed *command.Command) {
 		return
 	}
 	reply := transaction.Queue(op.Reply.Body, *parsed)
-	fits := transaction.Bytes() <= budget.ChargeUnit || c.hasMemory(0)
+	fits := transaction.Bytes() <= budget.ChargeUnit || c.HasMemory(0)
 	c.blockStart.note(parsed.Takes() || parsed.MayOutgrow(), !fits || command.RefusalIn(reply) == command.Withheld)
 	if fits {
 		op.Answer(reply)
@@ -53,21 +54,21 @@ func (c *Conn) exec(op *Call, doubt error) {
 	block, err := c.session.Transaction.Exec()
 	if err != nil {
 		if start := &c.blockStart; start.tooLarge || c.Tagged() {
-			op.noteTooLarge(nil, start.returnsData || c.Tagged())
+			c.noteTooLarge(op, nil, start.returnsData || c.Tagged())
 			start.tooLarge = false
 		}
 		op.Refuse(err.Error())
 		return
 	}
-	op.describeBlock(block)
-	if !c.Tagged() {
-		op.guard = block.Guard()
+	c.describeBlock(op, block)
+	if guard := block.Guard(); guard != nil && !c.Tagged() {
+		op.Refused = func() { c.session.Transaction.KeepGuard(guard) }
 	}
 	c.pipe.BeginRun(&op.Command, c.blockStart.number)
 	if doubt != nil {
 		op.StopFollowers()
 		op.Refuse(doubt.Error())
-	} else if op.takeTurn() {
+	} else if op.TakeTurn() {
 		c.handler.RunBlock(op, block)
 	}
 }
@@ -92,7 +93,7 @@ func (c *Conn) multi(op *Call) {
 // WithholdBlockReplies keeps the replies of a block that came in one piece until its EXEC has an answer. If the slot
 // has moved by then, the commands get MOVED in place of QUEUED. Stock clients can't follow a MOVED that only EXEC gets.
 func (c *Conn) WithholdBlockReplies(exec *Call) {
-	if c.Tagged() || c.state >= orphaned || c.nextReply().Number > c.blockStart.number {
+	if c.Tagged() || c.state >= orphaned || c.pipe.Next().Number > c.blockStart.number {
 		return
 	}
 	multi := c.blockStart.call
@@ -104,8 +105,8 @@ func (c *Conn) WithholdBlockReplies(exec *Call) {
 			}
 			exec.Reply.Body = resp.AppendError(exec.Reply.Body[:0], session.ErrAborted.Error())
 		}
-		multi.conclude()
-		exec.conclude()
+		multi.Answer(multi.Reply.Body)
+		exec.Answer(exec.Reply.Body)
 	}
 }
 
@@ -127,7 +128,7 @@ func (c *Conn) watch(op *Call, keys [][]byte) {
 		return
 	}
 	op.HoldBackLaterCommands()
-	op.notes |= watching
+	c.latestWatch = op.Number
 	op.Then = func(*Call) {
 		if err := c.recordWatches(op, args[1:]); err != nil {
 			op.Then = c.failWatch
@@ -137,7 +138,7 @@ func (c *Conn) watch(op *Call, keys [][]byte) {
 		op.Answer(resp.AppendOK(op.Reply.Body[:0]))
 	}
 	switch {
-	case !op.takeTurn():
+	case !op.TakeTurn():
 	case spansSlots:
 		c.handler.RunAcrossSlots(op, &parsed)
 	default:
@@ -151,7 +152,7 @@ func (c *Conn) recordWatches(op *Call, keys [][]byte) error {
 		return err
 	}
 	if len(tokens.Elements) != len(keys) {
-		return errUnexpectedReply
+		return calls.ErrUnexpectedReply
 	}
 	for i, key := range keys {
 		if err := c.session.Transaction.Watch(key, command.WatchToken(tokens.Elements[i].Int)); err != nil {
@@ -169,14 +170,13 @@ const watchErrorDelay = 50 * time.Millisecond
 // may have handed the connection to other code. sendReplies notes when that moment comes.
 // The error is held back, so that a block that was sent right behind the WATCH arrives first.
 func (c *Conn) failWatch(op *Call) {
-	op.noteFailedWatch()
-	c.worker.after(watchErrorDelay, func() { op.Answer(op.Reply.Body) })
+	c.noteFailedWatch(op)
+	c.worker.After(watchErrorDelay, func() { op.Answer(op.Reply.Body) })
 }
 
-func (op *Call) noteFailedWatch() {
-	op.conn.session.Transaction.FailWatch()
-	if !op.has(failedWatch) {
-		op.notes |= failedWatch
-		op.conn.unsentWatchErrors++
+func (c *Conn) noteFailedWatch(op *Call) {
+	if c.session.Transaction.FailWatch(); op.Released == nil {
+		c.unsentWatchErrors++
+		op.Released = func() { c.unsentWatchErrors-- }
 	}
 }

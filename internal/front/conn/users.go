@@ -14,8 +14,6 @@ import (
 
 func specOf(name string) *command.Spec { return command.Lookup([]byte(name)) }
 
-var tallowSpec = specOf("tallow")
-
 // authorize returns the refusal of a command that the user may not run, or else the error that it was given.
 func (c *Conn) authorize(parsed *command.Command, invalid error) error {
 	check := access.Check{Session: c.session}
@@ -71,7 +69,7 @@ func (s *Server) enforceUsers(ctx context.Context) {
 
 // awaitReviews also waits for the parked calls that they have ended.
 func (s *Server) awaitReviews(ctx context.Context, pending *atomic.Int64) {
-	for (pending.Load() > 0 || s.deniedWaits.Load() > 0) && ctx.Err() == nil {
+	for (pending.Load() > 0 || s.host.Ending.Load() > 0) && ctx.Err() == nil {
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -81,11 +79,11 @@ func (c *Conn) reviewUser() {
 	before := c.session.User()
 	exists := c.session.FollowUsers()
 	if c.pushes != nil && c.state != closed {
-		c.touch()
+		c.Touch()
 	}
 	switch user := access.RestrictedUser(c.session); {
 	case c.state == closed:
-	case !exists && (len(c.parked) > 0 || c.pushes != nil):
+	case !exists && (c.HasWaits() || c.pushes != nil):
 		c.abort()
 	case !exists:
 		c.stopReading()
@@ -106,11 +104,9 @@ func (c *Conn) reviewUserSoon() {
 }
 
 func (c *Conn) reviewWaits(user *acl.User, meter *acl.Meter) {
-	for _, wait := range c.parked {
-		if denial := user.CheckWith(meter, wait.command, false); denial != nil && wait.denied == nil {
-			wait.denied = access.Deny(c.session, denial)
-			c.noteEnding(wait)
-			wait.giveUp()
+	for wait := range c.Waits() {
+		if denial := user.CheckWith(meter, wait.Command, false); denial != nil {
+			wait.Deny(func() error { return access.Deny(c.session, denial) })
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/front/calls"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -33,7 +34,7 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 		end(nil)
 	}
 	waiting, timeOut := context.WithCancel(context.Background())
-	if op.Takes = true; !op.Park(kept, conn.Parker{GiveUp: giveUp, TimeOut: timeOut}) {
+	if op.Takes = true; !op.Park(kept, calls.Parker{GiveUp: giveUp, TimeOut: timeOut}) {
 		end(nil)
 		return
 	}
@@ -68,7 +69,7 @@ func (h *handler) readOvertaking(op *conn.Call, args [][]byte) bool {
 	}
 	kept, began, caller := read.Clone(), time.Now().Add(-time.Duration(age)*time.Microsecond), h.client.InTurn(call.Turn{})
 	ctx, end := context.WithCancel(context.Background())
-	if !op.Span(false) || !op.Park(kept, conn.Parker{GiveUp: end, TimeOut: end}) {
+	if !op.Span(false) || !op.Park(kept, calls.Parker{GiveUp: end, TimeOut: end}) {
 		end()
 		return true
 	}

@@ -116,7 +116,7 @@ func (h *handler) wait(op *conn.Call, send func(driver.Receiver)) {
 	}
 }
 
-// Expire implements conn.Forwarder. A walk of the cluster may take long with no fault, so only an outage ends it.
+// Expire implements calls.Forwarder. A walk of the cluster may take long with no fault, so only an outage ends it.
 func (h *handler) Expire(op *conn.Call) bool {
 	isWalk := op == h.walk.op
 	switch {
@@ -152,14 +152,14 @@ func (h *handler) takeOf(op *conn.Call) *driver.Take {
 	return take
 }
 
-// Cancel implements conn.Forwarder.
+// Cancel implements calls.Forwarder.
 func (h *handler) Cancel(op *conn.Call) {
 	if op.IsRouted() {
 		h.stream.CancelTurn(op.Slot, op.Number)
 	}
 }
 
-// Urge implements conn.Forwarder.
+// Urge implements calls.Forwarder.
 func (h *handler) Urge(op *conn.Call) { h.stream.Urge(op.Slot) }
 
 func (h *handler) RunBlock(op *conn.Call, block *command.Block) {

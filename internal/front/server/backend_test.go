@@ -11,7 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/calls"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -160,7 +160,7 @@ func (b *fakeBackend) run(ctx context.Context) {
 				return true
 			})
 		})
-		conn.Finish(finished)
+		calls.Finish(finished)
 		finished = finished[:0]
 	}
 }

@@ -32,7 +32,7 @@ func (h *handler) isFull(slot clustermap.Slot) bool {
 	return count > 0 && h.server.backend.IsFull(slot.Partition(count))
 }
 
-// IsElsewhere implements conn.Router.
+// IsElsewhere implements calls.Router.
 func (h *handler) IsElsewhere(partition clustermap.PartitionID) bool {
 	layout := h.server.currentMap()
 	return !h.readsAtBackup(partition) && redirectTarget(layout, layout.Partitions[partition], h.server.backend.Self()) != 0

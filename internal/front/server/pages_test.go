@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"lanternfall.example/tallow/internal/front/calls"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -81,7 +82,7 @@ func TestPageThatHasBeenPassedIsDeliveredFromFullBuffers(t *testing.T) {
 	}
 	f.backend.OnCore(func() { f.backend.queue = f.backend.queue[1:] })
 	read.Outcome, read.Reply.Body = call.Done, resp.AppendBulk(nil, strings.Repeat("m", 2<<20))
-	conn.Finish([]*call.Request{read})
+	calls.Finish([]*call.Request{read})
 	release()
 	c.expect(`"mmm`, anyScore, "+OK")
 }

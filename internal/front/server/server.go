@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lanternfall.example/tallow/internal/front/calls"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/stats"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -17,14 +18,14 @@ import (
 )
 
 // Backend is the node behind a Server. Its methods are called from many
-// goroutines, never from within [conn.Finish].
+// goroutines, never from within [calls.Finish].
 type Backend interface {
 	// Submit takes requests in order, and must not keep the slice. Each comes back
-	// exactly once through [conn.Finish], perhaps before Submit returns. It never waits.
+	// exactly once through [calls.Finish], perhaps before Submit returns. It never waits.
 	Submit(requests []*call.Request)
-	// NewSpeculator is [conn.Service.NewSpeculator].
+	// NewSpeculator is [calls.Backend.NewSpeculator].
 	NewSpeculator() func([]*call.Request)
-	// IsShared is [conn.Service.IsShared].
+	// IsShared is [calls.Backend.IsShared].
 	IsShared(partition clustermap.PartitionID) bool
 	// Post runs f on the core soon, and never waits. The server reads and closes each [call.Stream] this way.
 	Post(f func())
@@ -76,12 +77,7 @@ func New(config conn.Config, backend Backend) *Server {
 		Open:    func(c *conn.Conn) conn.Handler { return &handler{server: s, conn: c} },
 		Info:    s.infoSections,
 		Cluster: true,
-		Submit:  backend.Submit,
-		Explain: s.explain,
-		Post:    backend.Post,
-
-		NewSpeculator: backend.NewSpeculator,
-		IsShared:      backend.IsShared,
+		Backend: calls.Backend{Submit: backend.Submit, Explain: s.explain, Post: backend.Post, NewSpeculator: backend.NewSpeculator, IsShared: backend.IsShared},
 	})
 	return s
 }

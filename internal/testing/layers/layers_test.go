@@ -26,6 +26,8 @@ var mayImport = map[string][]string{
 	"front":           {"base", "sys", "proto", "pubsub", "script"},
 	"front/transport": {"base", "sys"},
 	"front/pipeline":  {"base", "proto"},
+	"front/pacing":    {"base", "proto/clustermap", "front/transport"},
+	"front/calls":     {"base", "proto", "front/transport", "front/pacing", "front/pipeline", "front/stats", "front/slowlog", "front/subscriber"},
 	"front/gateway":   {"base", "sys", "proto", "pubsub", "script", "front", "client", "data/idtable"},
 	"client":          {"base", "proto", "pubsub"},
 	"node":            {"base", "sys", "proto", "pubsub", "script", "data", "exec", "repl", "serve", "controlplane", "front"},

@@ -83,3 +83,17 @@ func TestOnlyTestsReachIntoTheProtocolThroughItsFixture(t *testing.T) {
 		}
 	}
 }
+
+// What needs more room there probably belongs in a package beneath, or in one of its own.
+func TestConnectionsPackagesStaySmall(t *testing.T) {
+	const mostLines = 3000
+	for _, name := range []string{"front/conn", "front/calls", "front/pipeline", "front/transport"} {
+		lines := 0
+		for _, source := range sources(t, name) {
+			lines += bytes.Count(source, []byte("\n"))
+		}
+		if lines >= mostLines {
+			t.Errorf("%s has %d lines, and must have under %d", name, lines, mostLines)
+		}
+	}
+}

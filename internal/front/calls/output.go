@@ -1,11 +1,11 @@
-package conn
+package calls
 
 import (
-	"bytes"
 	"slices"
 
 	"lanternfall.example/tallow/internal/base/buffers"
 	"lanternfall.example/tallow/internal/front/pipeline"
+	"lanternfall.example/tallow/internal/front/subscriber"
 	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -16,26 +16,26 @@ const (
 	minSharedBytes = 4 << 10
 )
 
-// flush sends the replies whose turn has come.
+// Flush sends the replies whose turn has come.
 //
 // Replies are rendered even while the socket is full, because many clients write
 // a whole pipeline before they read. A stream is the exception: it yields one
 // piece a turn, at the client's pace, so that neither the core nor the other
 // connections wait for it.
-func (c *Conn) flush() error {
-	if err := c.sendBacklog(); err != nil {
+func (ln *Line) Flush() error {
+	if err := ln.sendBacklog(); err != nil {
 		return err
 	}
-	w := c.worker
-	for op := c.nextReply(); op.sendable(); op = c.nextReply() {
+	w := ln.worker
+	for op := ln.nextReply(); op.sendable(); op = ln.nextReply() {
 		if (op.hasMore() || op.gathered != nil) && !op.secureReply() || !op.judge() {
-			return c.sendOutput()
+			return ln.sendOutput()
 		}
 		if !op.rendered && len(op.Reply.Body) >= longReplyBytes {
 			op.renderAside()
 			break
 		}
-		if err := c.render(op); err != nil {
+		if err := ln.render(op); err != nil {
 			w.output = w.output[:0]
 			return err
 		}
@@ -43,29 +43,32 @@ func (c *Conn) flush() error {
 			break
 		}
 		if op.State() == pipeline.Streaming {
-			c.streamedAt = w.now
+			ln.streamedAt = w.now
 		}
-		if c.pipe.Sent(w.now) {
-			c.refusalsEnd = c.written + uint64(c.backlog.unsent+len(w.output))
+		if ln.pipe.Sent(w.now) {
+			ln.refusalsEnd = ln.written + uint64(ln.backlog.Len()+len(w.output))
 		}
 		op.Release()
 	}
-	if err := c.sendOutput(); err != nil {
+	if err := ln.sendOutput(); err != nil {
 		return err
 	}
-	if head := c.nextReply(); head.sendable() && c.wantsPiece() {
+	if head := ln.nextReply(); head.sendable() && ln.wantsPiece() {
 		head.pulling = true
 		head.Pull(head.pulled)
 	}
 	return nil
 }
 
+// HasBacklog reports whether there is output that the socket has refused.
+func (ln *Line) HasBacklog() bool { return !ln.backlog.IsEmpty() }
+
 // nextReply returns the call whose reply is to leave next, or nil.
-func (c *Conn) nextReply() *Call { return callOrNil(c.pipe.Next()) }
+func (ln *Line) nextReply() *Call { return callOrNil(ln.pipe.Next()) }
 
 // judge reports whether the next reply may leave now, and makes it UNKNOWN if the pipeline says so.
 func (op *Call) judge() bool {
-	verdict := op.conn.pipe.Judge(op.worker.now)
+	verdict := op.line.pipe.Judge(op.worker.now)
 	if verdict == pipeline.AsUnknown && op.rendered {
 		op.Reply.Body = slices.Insert(op.Reply.Body, 1, []byte(pipeline.UnknownPrefix)...)
 	} else if verdict == pipeline.AsUnknown {
@@ -80,41 +83,41 @@ func (op *Call) sendable() bool { return op != nil && op.HasReply() && !op.pulli
 // pulled takes back the first of a connection's replies, with another piece.
 func (op *Call) pulled(err error) {
 	op.pulling = false
-	switch c := op.conn; {
-	case c.state >= orphaned:
+	switch ln := op.line; {
+	case ln.closed:
 		op.Release()
 	case err != nil && op.gathered != nil:
 		op.refuseGathered(errBrokeOff)
 	case err != nil:
-		c.evict(err.Error())
+		ln.client.Evict(err.Error())
 	}
 }
 
 // wantsPiece lets a stream run ahead of the client only when the client may be
 // unable to read, since it is stuck writing the rest of its pipeline.
-func (c *Conn) wantsPiece() bool {
-	if !c.congested() {
+func (ln *Line) wantsPiece() bool {
+	if !ln.IsCongested() {
 		return true
 	}
-	_, seesInput := c.socket.(transport.Pollable)
-	return c.heldBack && !c.overdrawn(c.backlog.bytes) && (!c.pipe.HasStreams() || !seesInput || c.socket.UnreadBytes() > 0)
+	_, seesInput := ln.socket.(transport.Pollable)
+	return ln.client.IsHeldBack() && !ln.overdrawn(ln.backlog.Held()) && (!ln.pipe.HasStreams() || !seesInput || ln.socket.UnreadBytes() > 0)
 }
 
-// congested reports whether the client has fallen behind in reading.
-func (c *Conn) congested() bool { return !c.backlog.empty() || !c.socket.Drained() }
+// IsCongested reports whether the client has fallen behind in reading.
+func (ln *Line) IsCongested() bool { return !ln.backlog.IsEmpty() || !ln.socket.Drained() }
 
 // render moves what a call has of its reply to the worker's output.
-func (c *Conn) render(op *Call) error {
-	w := c.worker
+func (ln *Line) render(op *Call) error {
+	w := ln.worker
 	if op.Tag != pipeline.Untagged {
 		w.output = resp.AppendWireInt(w.output, op.Tag)
 		op.Tag = pipeline.Untagged
 	}
 	if len(op.shared) >= minSharedBytes {
-		if err := c.sendOutput(); err != nil {
+		if err := ln.sendOutput(); err != nil {
 			return err
 		}
-		return c.send(segment{data: op.shared, shared: true})
+		return ln.send(buffers.Segment{Data: op.shared, Shared: true})
 	}
 	switch {
 	case !op.rendered:
@@ -123,11 +126,11 @@ func (c *Conn) render(op *Call) error {
 	case len(op.Reply.Body) < writeSize:
 		w.output = append(w.output, op.Reply.Body...)
 	default:
-		return c.sendInPlace(op)
+		return ln.sendInPlace(op)
 	}
 	op.Reply.Body = op.Reply.Body[:0]
 	if len(w.output) >= writeSize {
-		return c.sendOutput()
+		return ln.sendOutput()
 	}
 	return nil
 }
@@ -137,128 +140,94 @@ const longReplyBytes = 4 << 20
 
 // renderAside has another goroutine render the call's reply into a buffer of its own.
 func (op *Call) renderAside() {
-	c, body, protocol := op.conn, op.Reply.Body, op.protocol
+	ln, body, protocol := op.line, op.Reply.Body, op.protocol
 	op.pulling = true
 	go func() {
 		size := len(body) + len(body)/16
 		buffers.MakeRoom(size)
 		wire := resp.Render(make([]byte, 0, size), body, protocol)
-		c.Post(func() {
+		ln.Post(func() {
 			op.Reply.Body, op.rendered = wire, true
-			c.touch()
+			ln.Touch()
 			op.pulled(nil)
 		})
 	}()
 }
 
 // sendInPlace sends a long rendered reply without a copy. The backlog takes its buffer if need be.
-func (c *Conn) sendInPlace(op *Call) error {
-	if err := c.sendOutput(); err != nil {
+func (ln *Line) sendInPlace(op *Call) error {
+	if err := ln.sendOutput(); err != nil {
 		return err
 	}
-	err := c.send(segment{data: op.Reply.Body, given: true})
+	err := ln.send(buffers.Segment{Data: op.Reply.Body, Given: true})
 	op.Reply.Body = op.Reply.Body[:0]
-	if !c.backlog.empty() {
+	if !ln.backlog.IsEmpty() {
 		op.Reply.Body = nil
 	}
 	return err
 }
 
-func (c *Conn) sendOutput() error {
-	w := c.worker
+func (ln *Line) sendOutput() error {
+	w := ln.worker
 	if len(w.output) == 0 {
 		return nil
 	}
-	err := c.send(segment{data: w.output})
+	err := ln.send(buffers.Segment{Data: w.output})
 	w.output = buffers.Recycle(w.output, w.maxScratch)
 	return err
 }
 
-func (c *Conn) send(s segment) error {
-	if c.backlog.empty() {
-		sent, err := c.write(s.data)
-		if s.data = s.data[sent:]; err != nil || len(s.data) == 0 {
+func (ln *Line) send(s buffers.Segment) error {
+	if ln.backlog.IsEmpty() {
+		sent, err := ln.write(s.Data)
+		if s.Data = s.Data[sent:]; err != nil || len(s.Data) == 0 {
 			return err
 		}
 	}
-	c.backlog.push(s)
+	ln.backlog.Push(s)
 	return nil
 }
 
-func (c *Conn) sendBacklog() error {
-	for !c.backlog.empty() {
-		sent, err := c.write(c.backlog.front())
-		if err != nil || !c.backlog.consume(sent) {
+func (ln *Line) sendBacklog() error {
+	for !ln.backlog.IsEmpty() {
+		sent, err := ln.write(ln.backlog.Front())
+		if err != nil || !ln.backlog.Consume(sent) {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *Conn) write(data []byte) (int, error) {
-	sent, err := c.socket.Send(data)
+func (ln *Line) write(data []byte) (int, error) {
+	sent, err := ln.socket.Send(data)
 	if sent > 0 {
-		c.worker.counters.BytesOut.Add(uint64(sent))
-		c.written, c.sentLastAt = c.written+uint64(sent), c.worker.now
-		c.noteProgress()
+		ln.worker.counters.BytesOut.Add(uint64(sent))
+		ln.written += uint64(sent)
+		ln.client.NoteOutput()
 	}
 	return sent, err
 }
 
-// A segment is a run of output. The backlog copies it unless it is shared or given.
-type segment struct {
-	data   []byte
-	shared bool // it never changes, and is charged to nobody
-	given  bool // nothing else refers to it
+// PushOutput returns the way by which a subscriber's messages go between the replies.
+func (ln *Line) PushOutput() subscriber.Output { return pushOutput{ln} }
+
+type pushOutput struct{ ln *Line }
+
+func (o pushOutput) Write(data []byte) error {
+	w := o.ln.worker
+	if w.output = append(w.output, data...); len(w.output) < writeSize {
+		return nil
+	}
+	return o.Flush()
 }
 
-// A backlog is output that waits for room in the socket.
-type backlog struct {
-	segments []segment
-	sent     int // of the first segment
-	bytes    int // in the segments that are not shared
-	unsent   int // in all segments
-
-	sharedSegments int
+func (o pushOutput) WriteShared(data []byte) (waits bool, err error) {
+	if err = o.Flush(); err == nil {
+		err = o.ln.send(buffers.Segment{Data: data, Shared: true})
+	}
+	return err == nil && !o.ln.backlog.IsEmpty(), err
 }
 
-func (b *backlog) empty() bool { return len(b.segments) == 0 }
-
-func (b *backlog) push(s segment) {
-	b.unsent += len(s.data)
-	if s.shared {
-		b.sharedSegments++
-		b.segments = append(b.segments, s)
-		return
-	}
-	b.bytes += len(s.data)
-	switch n := len(b.segments); {
-	case s.given:
-		b.segments = append(b.segments, s)
-	case n > 0 && !b.segments[n-1].shared && len(b.segments[n-1].data) < writeSize:
-		b.segments[n-1].data = append(b.segments[n-1].data, s.data...)
-	default:
-		b.segments = append(b.segments, segment{data: bytes.Clone(s.data)})
-	}
-}
-
-func (b *backlog) front() []byte { return b.segments[0].data[b.sent:] }
-
-// consume drops sent bytes from the front, and reports whether that ended a segment.
-func (b *backlog) consume(sent int) bool {
-	first := b.segments[0]
-	b.unsent -= sent
-	if b.sent += sent; b.sent < len(first.data) {
-		return false
-	}
-	if first.shared {
-		b.sharedSegments--
-	} else {
-		b.bytes -= len(first.data)
-	}
-	b.segments[0] = segment{}
-	if b.segments, b.sent = b.segments[1:], 0; b.empty() {
-		b.segments = nil
-	}
-	return true
-}
+func (o pushOutput) Flush() error                { return o.ln.sendOutput() }
+func (o pushOutput) Backlog() (int, int)         { return o.ln.backlog.Held(), o.ln.backlog.SharedSegments() }
+func (o pushOutput) IsOverBudget(bytes int) bool { return o.ln.account.Strained(bytes) }

@@ -1,4 +1,4 @@
-package conn
+package calls
 
 import (
 	"slices"
@@ -18,7 +18,7 @@ type indexQueue struct {
 }
 
 // divertToIndexQueues returns the part of the batch that may be submitted now, with any new questions.
-func (w *worker) divertToIndexQueues(batch []*call.Request) []*call.Request {
+func (w *Worker) divertToIndexQueues(batch []*call.Request) []*call.Request {
 	kept := batch[:0]
 	for _, request := range batch {
 		if q := w.indexQueueFor(request); q != nil {
@@ -41,7 +41,7 @@ func (w *worker) divertToIndexQueues(batch []*call.Request) []*call.Request {
 	return kept
 }
 
-func (w *worker) indexQueueFor(request *call.Request) *indexQueue {
+func (w *Worker) indexQueueFor(request *call.Request) *indexQueue {
 	if !request.AtBackup && len(w.indexQueues) == 0 {
 		return nil
 	}
@@ -59,7 +59,7 @@ func (w *worker) indexQueueFor(request *call.Request) *indexQueue {
 }
 
 // indexReached submits the requests that a question has covered. If it has no index, the core deals with each of them.
-func (w *worker) indexReached(question *call.Request) {
+func (w *Worker) indexReached(question *call.Request) {
 	q := w.indexQueues[question.Partition]
 	covered := q.requests[:q.covered]
 	for _, request := range covered {
@@ -68,6 +68,6 @@ func (w *worker) indexReached(question *call.Request) {
 		}
 	}
 	w.speculate(covered)
-	w.server.service.Submit(covered)
+	w.host.Submit(covered)
 	q.requests, q.covered = slices.Delete(q.requests, 0, q.covered), 0
 }

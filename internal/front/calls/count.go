@@ -1,4 +1,4 @@
-package conn
+package calls
 
 import (
 	"bytes"
@@ -26,7 +26,7 @@ func (op *Call) count() {
 }
 
 // countShed counts a command that is refused without a call.
-func (w *worker) countShed(spec *command.Spec) {
+func (w *Worker) countShed(spec *command.Spec) {
 	w.counters.NoteError(overloadedReply[1:])
 	if spec != nil {
 		w.counters.NoteRejection(spec)
@@ -51,3 +51,5 @@ func (op *Call) errorMessage() (message []byte, isError bool) {
 	}
 	return nil, false
 }
+
+var tallowSpec = command.Lookup([]byte("tallow"))

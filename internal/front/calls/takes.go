@@ -1,4 +1,4 @@
-package conn
+package calls
 
 import (
 	"github.com/cespare/xxhash/v2"
@@ -31,10 +31,10 @@ type openPops struct {
 	last, alike uint64
 }
 
-// notePop is told of a command or block that is being dispatched, and that [command.Taking.IsRevocable]. parsed is nil for a block.
-func (op *Call) notePop(parsed *command.Command) {
-	c, pops := op.conn, &op.conn.pops
-	if !op.Is(pipeline.PlainWrite) || c.Tagged() {
+// NotePop is told of a command or block that is being dispatched, and that [command.Taking.IsRevocable]. parsed is nil for a block.
+func (op *Call) NotePop(parsed *command.Command) {
+	ln, pops := op.line, &op.line.pops
+	if !op.Is(pipeline.PlainWrite) || ln.Tagged() {
 		return
 	}
 	if parsed != nil && !op.Is(pipeline.ReturnsData) { // it pops one element, which no limit refuses
@@ -44,23 +44,23 @@ func (op *Call) notePop(parsed *command.Command) {
 		pops.repeats = 0
 	}
 	op.Removes, op.Provisional = true, pops.count < mostProvisional || pops.repeats >= pops.count
-	op.Impatient.Store(c.pipe.IsImpatient())
+	op.Impatient.Store(ln.pipe.IsImpatient())
 	*pops = openPops{pops.count + 1, pops.repeats + 1, op.Number, op.Alike}
 }
 
 // noteTaken is told of each call that has its final reply.
 func (op *Call) noteTaken() {
 	if op.Takes && op.Is(pipeline.PlainWrite) && op.refusal() == command.NotRefused && !op.isNull() {
-		op.conn.pipe.NoteTaken()
+		op.line.pipe.NoteTaken()
 	}
 }
 
 // giveVerdict is told of such a call as soon as it has its reply. Waiting until that is sent
 // would keep its keys locked behind earlier replies, which may be waiting for another client's locks.
 func (op *Call) giveVerdict() {
-	c, verdict := op.conn, op.Verdict
+	ln, verdict := op.line, op.Verdict
 	op.Removes, op.Verdict = false, nil
-	c.pops.count--
+	ln.pops.count--
 	switch {
 	case verdict == nil:
 	case op.refusal() == command.InDoubt:
@@ -77,51 +77,51 @@ func (op *Call) giveVerdict() {
 
 // lacksReceiver reports whether the client has given up on the call.
 func (op *Call) lacksReceiver() bool {
-	c := op.conn
-	if !c.HasLeft() {
-		c.socket.LookForHangUp() // this process may have been paused
+	ln := op.line
+	if !ln.HasLeft() {
+		ln.socket.LookForHangUp() // this process may have been paused
 	}
-	return c.HasLeft()
+	return ln.HasLeft()
 }
 
 // NewTaker returns the means by which the core reaches the gateway that has sent a provisional pop.
 func (op *Call) NewTaker(acceptsEarlyReplies bool) *call.Taker {
-	c, tag, taker := op.conn, op.Tag, new(call.Taker)
+	ln, tag, taker := op.line, op.Tag, new(call.Taker)
 	if tag == pipeline.Untagged {
 		return taker
 	}
 	taker.Ask = func(accept func()) {
-		c.Post(func() {
-			if pop := c.pushAhead(tag, []byte(call.Offer), nil); pop != nil {
+		ln.Post(func() {
+			if pop := ln.pushAhead(tag, []byte(call.Offer), nil); pop != nil {
 				pop.accept = accept
 			}
 		})
 	}
 	if acceptsEarlyReplies {
-		taker.SendEarly = func(reply call.EarlyReply) { c.Post(func() { c.pushAhead(tag, reply.Header(), reply.Body) }) }
+		taker.SendEarly = func(reply call.EarlyReply) { ln.Post(func() { ln.pushAhead(tag, reply.Header(), reply.Body) }) }
 	}
 	return taker
 }
 
 // pushAhead sends a header in wire form and a neutral body under the tag of a call that has yet to end. It returns that call, or nil.
-func (c *Conn) pushAhead(tag int64, header, body []byte) *Call {
-	pop := c.find(tag)
-	if pop == nil || c.HasLeft() {
+func (ln *Line) pushAhead(tag int64, header, body []byte) *Call {
+	pop := ln.find(tag)
+	if pop == nil || ln.HasLeft() {
 		return nil
 	}
-	push := c.NewPart(nil)
+	push := ln.NewPart(nil)
 	push.protocol, push.shared = pop.protocol, header
 	push.Reply.Body = append(push.Reply.Body, body...)
-	c.pipe.Interject(&push.Command, &pop.Command)
-	c.touch()
+	ln.pipe.Interject(&push.Command, &pop.Command)
+	ln.Touch()
 	return pop
 }
 
 // Accept takes a gateway's answer to the offer for the call with a tag.
-func (c *Conn) Accept(tag int64) {
-	if op := c.find(tag); op != nil && op.accept != nil {
-		if c.socket.LookForHangUp(); !c.HasLeft() {
-			c.worker.server.service.Post(op.accept)
+func (ln *Line) Accept(tag int64) {
+	if op := ln.find(tag); op != nil && op.accept != nil {
+		if ln.socket.LookForHangUp(); !ln.HasLeft() {
+			ln.worker.host.Post(op.accept)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package conn
+package calls
 
 import (
 	"lanternfall.example/tallow/internal/front/pipeline"
@@ -6,8 +6,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-// A connection that reaches one of these limits, or Config.MaxPipeline or MaxPipelineBytes, is paused:
-// its next request waits, and once TCP's buffers are full, so does the client, unless that would be for good (readahead.go).
+// A connection that reaches one of these limits, or Limits.MaxPipeline or MaxPipelineBytes, is paused:
+// its next request waits, and once TCP's buffers are full, so does the client, unless that would be for good (conn/readahead.go).
 const (
 	// maxTaggedPipeline is higher than MaxPipeline, since one held partition must not block
 	// the rest: 20,000 updates a second, held for three seconds, are 60,000.
@@ -26,8 +26,6 @@ const (
 	// minBudgetedBytes is the size from which a reply must find memory in the budget.
 	// Smaller ones are bounded by the depth of a pipeline.
 	minBudgetedBytes = 512
-	// maxIdleBytes is what a connection may hold for as long as it likes.
-	maxIdleBytes = 64 << 10
 )
 
 // A replyEstimate is what a connection's reads or writes under way are expected to return.
@@ -37,114 +35,115 @@ type replyEstimate struct{ count, size int }
 
 func (e replyEstimate) bytes() int { return e.count * e.size }
 
-func (c *Conn) estimate(write bool) *replyEstimate {
+func (ln *Line) estimate(write bool) *replyEstimate {
 	if write {
-		return &c.writes
+		return &ln.writes
 	}
-	return &c.reads
+	return &ln.reads
 }
 
 // noteReply learns from a call that has returned.
-func (c *Conn) noteReply(op *Call) {
+func (ln *Line) noteReply(op *Call) {
 	if !op.has(estimated) {
 		return
 	}
 	op.notes &^= estimated
-	e := c.estimate(op.Write)
+	e := ln.estimate(op.Write)
 	e.count--
 	e.size = max(len(op.Reply.Body), e.size-e.size/8-1)
 	if op.pieces != nil { // each ties up memory in two processes until its turn comes
-		e.size = max(e.size, c.worker.server.config.MaxPipelineBytes/piecewiseReplies)
-		op.hold(pieceBytes)
+		e.size = max(e.size, ln.worker.host.MaxPipelineBytes/piecewiseReplies)
+		op.Hold(pieceBytes)
 		op.notes |= cameInPieces
-		c.repliesInPieces++
+		ln.repliesInPieces++
 	}
 }
 
 // expectReply counts a call in its connection's estimate.
 func (op *Call) expectReply() {
 	op.notes |= estimated
-	op.conn.estimate(op.Write).count++
+	op.line.estimate(op.Write).count++
 }
 
 // shareAllowance tells the core how the client's reading goes, and wakes the requests that wait for that.
-func (c *Conn) shareAllowance() {
-	a := &c.allowance
-	congested := c.hasTooMuchUnread()
+func (ln *Line) shareAllowance() {
+	a := &ln.allowance
+	congested := ln.HasTooMuchUnread()
 	if congested != a.Congested.Load() {
 		a.Congested.Store(congested)
 	}
-	if head := c.pipe.Next(); head != nil && head.Awaited() != a.Awaited.Load() {
+	if head := ln.pipe.Next(); head != nil && head.Awaited() != a.Awaited.Load() {
 		a.Awaited.Store(head.Awaited())
 	}
 	if !congested && a.TakeWanted() {
-		c.worker.server.service.Post(a.Wake)
+		ln.worker.host.Post(a.Wake)
 	}
 }
 
-// paused reports whether the next request must wait. Every reason ends without
+// IsPaused reports whether the next request must wait. Every reason ends without
 // more input, as calls return or the client reads.
-func (c *Conn) paused() bool {
-	if c.calls == len(c.longReplies) && c.backlog.empty() || c.ahead.overflow != nil {
+func (ln *Line) IsPaused() bool {
+	if ln.calls == len(ln.longReplies) && ln.backlog.IsEmpty() {
 		return false
 	}
-	return c.pipe.IsPaused() || c.isFull() || !c.Tagged() && c.pipe.UnderWay() >= c.worker.server.config.MaxPipeline
+	return ln.pipe.IsPaused() || ln.isFull() || !ln.Tagged() && ln.pipe.UnderWay() >= ln.worker.host.MaxPipeline
 }
 
 // isFull reports whether the connection's calls and replies take all that they may.
-func (c *Conn) isFull() bool { return c.isFullWithout(c.link.exempt()) }
+func (ln *Line) isFull() bool { return ln.isFullWithout(ln.link.exempt()) }
 
-func (c *Conn) isFullWithout(exempt load) bool {
-	config := &c.worker.server.config
-	depth, bytes := config.MaxPipeline, c.callBytes+c.reads.bytes()+c.writes.bytes()
-	if c.Tagged() {
+func (ln *Line) isFullWithout(exempt load) bool {
+	config := ln.worker.host
+	depth, bytes := config.MaxPipeline, ln.callBytes+ln.reads.bytes()+ln.writes.bytes()
+	if ln.Tagged() {
 		depth = maxTaggedPipeline
 	}
-	return c.calls-len(c.longReplies)-exempt.calls >= depth || bytes-exempt.bytes >= config.MaxPipelineBytes ||
-		c.overdrawn(c.replyBytes()-exempt.bytes-exempt.calls*callBytes)
+	return ln.calls-len(ln.longReplies)-exempt.calls >= depth || bytes-exempt.bytes >= config.MaxPipelineBytes ||
+		ln.overdrawn(ln.replyBytes()-exempt.bytes-exempt.calls*callBytes)
 }
 
-func (c *Conn) hasTooMuchUnread() bool { return !c.backlog.empty() && c.overdrawn(c.backlog.bytes) }
-
-func (c *Conn) overdrawn(bytes int) bool {
-	return c.backlog.bytes >= maxBacklogBytes || c.account.Strained(bytes)
+// HasTooMuchUnread reports whether the client must read before the line can go on.
+func (ln *Line) HasTooMuchUnread() bool {
+	return !ln.backlog.IsEmpty() && ln.overdrawn(ln.backlog.Held())
 }
 
-// unfinishedBytes is what the connection holds until the client sends more.
-func (c *Conn) unfinishedBytes() int { return cap(c.input) + c.session.Transaction.Bytes() }
+func (ln *Line) overdrawn(bytes int) bool {
+	return ln.backlog.Held() >= maxBacklogBytes || ln.account.Strained(bytes)
+}
 
 // replyBytes is what the connection holds until its calls return and the client reads.
-func (c *Conn) replyBytes() int {
-	return c.backlog.bytes + c.callBytes + c.calls*callBytes + c.pipe.UnderWay()*c.worker.server.config.StartedCallBytes
+func (ln *Line) replyBytes() int {
+	return ln.backlog.Held() + ln.callBytes + ln.calls*callBytes + ln.pipe.UnderWay()*ln.worker.host.StartedCallBytes
 }
 
-func (c *Conn) heldBytes() int {
-	return c.unfinishedBytes() + c.ahead.input.bytes + c.replyBytes() + c.pushes.HeldBytes()
+func (ln *Line) heldBytes() int { return ln.client.HeldBytes() + ln.replyBytes() }
+
+// IsStrained reports whether the connection holds more than its share of a tight budget.
+func (ln *Line) IsStrained() bool { return ln.account.Strained(ln.heldBytes()) }
+
+// Memory returns the bytes of the unsent output and of the calls, and how many the socket has taken.
+func (ln *Line) Memory() (output, calls int, sent uint64) {
+	return ln.backlog.Held(), ln.callBytes, ln.written
 }
 
 // IsOverrun reports whether the replies that could not be refused have taken the server far past its budget.
-func (c *Conn) IsOverrun() bool { return c.worker.server.budget.Overrun() }
+func (ln *Line) IsOverrun() bool { return ln.worker.host.Budget.Overrun() }
 
-// hasMemory reports whether the connection may hold more bytes than it does.
-func (c *Conn) hasMemory(more int) bool { return c.account.Allows(c.heldBytes() + more) }
+// HasMemory reports whether the connection may hold more bytes than it does.
+func (ln *Line) HasMemory(more int) bool { return ln.account.Allows(ln.heldBytes() + more) }
 
-// settleAccount brings the connection's charge up to date. A closed one pays for its calls until the last returns.
-func (c *Conn) settleAccount() {
-	if c.state == closed && c.calls == 0 {
-		c.account.Close()
-		return
-	}
-	c.account.Hold(c.heldBytes())
-}
+// settleAccount brings the connection's charge up to date.
+func (ln *Line) settleAccount() { ln.account.Hold(ln.heldBytes()) }
 
-func (op *Call) hold(bytes int) {
+// Hold charges more bytes to the connection until the call is released.
+func (op *Call) Hold(bytes int) {
 	op.bytes += bytes
-	op.conn.callBytes += bytes
+	op.line.callBytes += bytes
 }
 
 func (op *Call) holdRequest(bytes int) {
 	op.requestBytes += bytes
-	op.hold(bytes)
+	op.Hold(bytes)
 }
 
 // mayRefuseReply reports whether a reply of some size must find memory. That of a write never does: it
@@ -155,27 +154,27 @@ func (op *Call) mayRefuseReply(size int) bool {
 
 // Reserve charges some of the call's reply to its connection until the call is released, or reports that there is no memory.
 func (op *Call) Reserve(size int) bool {
-	c := op.conn
-	if op.mayRefuseReply(size) && !c.hasMemory(size) {
+	ln := op.line
+	if op.mayRefuseReply(size) && !ln.HasMemory(size) {
 		return false
 	}
-	op.hold(size)
+	op.Hold(size)
 	if size > minBudgetedBytes {
-		c.settleAccount()
+		ln.settleAccount()
 	}
 	return true
 }
 
 // Unreserve gives back bytes that Reserve has charged.
-func (op *Call) Unreserve(size int) { op.hold(-size) }
+func (op *Call) Unreserve(size int) { op.Hold(-size) }
 
 // holdReply charges the call's reply, or an error in its place if there is no memory. The connection stays usable.
 func (op *Call) holdReply() {
-	c := op.conn
-	if op.Takes || op.Write && c.owed != owesNothing {
-		c.owed = owesTaken
+	ln := op.line
+	if op.Takes || op.Write && ln.owed != owesNothing {
+		ln.owed = owesTaken
 	} else if op.Is(pipeline.ReturnsData) {
-		c.owed = max(c.owed, owesData)
+		ln.owed = max(ln.owed, owesData)
 	}
 	if !op.Reserve(op.Reply.Bytes()) {
 		op.refuseReply(command.ErrNoMemoryForReply)

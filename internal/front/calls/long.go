@@ -1,4 +1,4 @@
-package conn
+package calls
 
 import (
 	"time"
@@ -42,24 +42,24 @@ type longReply struct {
 }
 
 // SendLongRepliesInPieces makes a tagged connection set its long replies aside for SendPiece.
-func (c *Conn) SendLongRepliesInPieces() {
-	if c.longReplies == nil {
-		c.longReplies = map[int64]*longReply{}
+func (ln *Line) SendLongRepliesInPieces() {
+	if ln.longReplies == nil {
+		ln.longReplies = map[int64]*longReply{}
 	}
 }
 
 // isLong reports whether the call's reply is one to set aside.
 func (op *Call) isLong() bool {
 	long := op.Reply.More != nil || op.Write && len(op.Reply.Body) >= longWriteReplyBytes
-	return long && op.Tag != pipeline.Untagged && op.conn.longReplies != nil
+	return long && op.Tag != pipeline.Untagged && op.line.longReplies != nil
 }
 
 // setAside moves the call's reply to a part of its own, and leaves the announcement in its place.
 func (op *Call) setAside() {
-	c, tag, size := op.conn, op.Tag, op.Reply.Bytes()+idleStreamBytes
-	stopping := op.InRuns && c.worker.server.draining.Load() // the stop waits for the reads that are set aside
-	lacksMemory := !c.worker.server.budget.Fits(size) || c.IsOverrun()
-	if !op.Write && (stopping || lacksMemory || len(c.longReplies) >= maxLongReplies) {
+	ln, tag, size := op.line, op.Tag, op.Reply.Bytes()+idleStreamBytes
+	stopping := op.InRuns && ln.worker.host.Draining.Load() // the stop waits for the reads that are set aside
+	lacksMemory := !ln.worker.host.Budget.Fits(size) || ln.IsOverrun()
+	if !op.Write && (stopping || lacksMemory || len(ln.longReplies) >= maxLongReplies) {
 		reason := command.ErrNoMemoryForReply
 		if op.InRuns { // its client sends it again, and no write before that
 			reason = errManyLong
@@ -68,40 +68,40 @@ func (op *Call) setAside() {
 		return
 	}
 	op.RefundReply()
-	long := &longReply{op: c.NewPart(nil), ofWrite: op.Write, askedAt: c.worker.now}
+	long := &longReply{op: ln.NewPart(nil), ofWrite: op.Write, askedAt: ln.worker.now}
 	long.op.protocol = op.protocol
 	long.op.Reply, op.Reply = op.Reply, long.op.Reply
 	op.Reply.Body = resp.AppendError(op.Reply.Body, errLong)
 	long.charge(size)
-	long.neglect = c.worker.after(c.stallCheckPeriod(), func() { c.checkForNeglect(tag) })
-	c.longReplies[tag] = long
+	long.neglect = ln.worker.After(ln.worker.host.StallCheckPeriod(), func() { ln.checkForNeglect(tag) })
+	ln.longReplies[tag] = long
 }
 
 func (long *longReply) charge(bytes int) {
 	long.bytes += int64(bytes)
-	long.op.conn.worker.server.budget.Add(int64(bytes))
+	long.op.line.worker.host.Budget.Add(int64(bytes))
 }
 
-// checkForNeglect is checkForStall for a long reply. That may wait for its turn in a pipeline for any time, so it is
+// checkForNeglect drops a long reply whose client has stalled. That may wait for its turn in a pipeline for any time, so it is
 // enough that the client is heard from. A gateway waits StallTimeout for its own client, and should be the one to give up.
-func (c *Conn) checkForNeglect(tag int64) {
-	long, server := c.longReplies[tag], c.worker.server
+func (ln *Line) checkForNeglect(tag int64) {
+	long, host := ln.longReplies[tag], ln.worker.host
 	if long == nil {
 		return
 	}
-	now := c.worker.now
-	silent := now-max(c.receivedAt, long.askedAt) >= 2*server.config.StallTimeout
-	crowds := long.begun && !long.ofWrite && now-long.askedAt >= briefStall && server.budget.Overrun()
+	now := ln.worker.now
+	silent := now-max(ln.receivedAt, long.askedAt) >= 2*host.StallTimeout
+	crowds := long.begun && !long.ofWrite && now-long.askedAt >= BriefStall && host.Budget.Overrun()
 	if !long.op.pulling && (silent || crowds) {
-		c.dropLong(tag)
+		ln.dropLong(tag)
 		return
 	}
-	long.neglect.Reset(c.stallCheckPeriod())
+	long.neglect.Reset(ln.worker.host.StallCheckPeriod())
 }
 
 // SendPiece answers ask with the next piece of a long reply in wire form, as a bulk string, or with a null at its end.
-func (c *Conn) SendPiece(ask *Call, tag int64) {
-	long := c.longReplies[tag]
+func (ln *Line) SendPiece(ask *Call, tag int64) {
+	long := ln.longReplies[tag]
 	if long == nil || long.op.pulling {
 		ask.Refuse(errNoSuchLong)
 		return
@@ -114,7 +114,7 @@ func (c *Conn) SendPiece(ask *Call, tag int64) {
 	case len(op.Reply.Body) > 0:
 		then(nil)
 	case op.Reply.More == nil:
-		c.dropLong(tag)
+		ln.dropLong(tag)
 		ask.Answer(resp.AppendNull(ask.Reply.Body))
 	default:
 		if !long.begun {
@@ -134,7 +134,7 @@ func (long *longReply) pulled(ask *Call, tag int64, err error) {
 		op.Release()
 		ask.Refuse(errNoSuchLong)
 	case err != nil:
-		op.conn.dropLong(tag)
+		op.line.dropLong(tag)
 		ask.Refuse("ERR " + err.Error())
 	default:
 		long.unsent = resp.Cut(op.Reply.Body)
@@ -151,31 +151,35 @@ func (long *longReply) passPiece(ask *Call) {
 	if long.unsent.Done() {
 		long.unsent, op.Reply.Body = resp.Cutter{}, buffers.Recycle(op.Reply.Body, maxPooledBytes)
 	}
-	long.askedAt, ask.notes = ask.conn.worker.now, ask.notes|isPiece
+	long.askedAt, ask.notes = ask.line.worker.now, ask.notes|isPiece
 	ask.Answer(resp.AppendBulk(buffers.Grow(ask.Reply.Body, len(wire)+size/16), wire))
 	buffers.Recycle(piece, 0)
 	buffers.Recycle(wire, 0)
 }
 
 // dropLong ends a long reply, if there is one with that tag.
-func (c *Conn) dropLong(tag int64) {
-	long := c.longReplies[tag]
+func (ln *Line) dropLong(tag int64) {
+	long := ln.longReplies[tag]
 	if long == nil {
 		return
 	}
-	delete(c.longReplies, tag)
+	delete(ln.longReplies, tag)
 	long.neglect.Stop()
 	long.dropped = true
-	c.worker.server.budget.Add(-long.bytes)
+	ln.worker.host.Budget.Add(-long.bytes)
 	if !long.op.pulling {
 		long.op.Release()
 	}
-	c.touch()
+	ln.Touch()
 }
 
-func (c *Conn) dropLongReplies() {
-	for tag := range c.longReplies {
-		c.dropLong(tag)
+// HasLongReplies reports whether any is set aside.
+func (ln *Line) HasLongReplies() bool { return len(ln.longReplies) > 0 }
+
+// DropLongReplies ends them all.
+func (ln *Line) DropLongReplies() {
+	for tag := range ln.longReplies {
+		ln.dropLong(tag)
 	}
 }
 
@@ -193,28 +197,26 @@ func (op *Call) FinishInPieces(pieces Pieces) {
 	op.Finish(op.Reply.Body[:0])
 }
 
-func (c *Conn) urgeFirst() {
-	if c.repliesInPieces == 0 {
+func (ln *Line) urgeFirst() {
+	if ln.repliesInPieces == 0 || ln.forwarder == nil {
 		return
 	}
-	if first := c.nextReply(); first != nil && first.Write && !first.HasReply() && !first.Urgent.Swap(true) {
-		if handler, canUrge := c.handler.(Forwarder); canUrge {
-			handler.Urge(first)
-		}
+	if first := ln.nextReply(); first != nil && first.Write && !first.HasReply() && !first.Urgent.Swap(true) {
+		ln.forwarder.Urge(first)
 	}
 }
 
 // pullPiece is Pull for a call that has Pieces.
 func (op *Call) pullPiece(done func(error)) {
-	c, body := op.conn, op.Reply.Body
+	ln, body := op.line, op.Reply.Body
 	op.pieces.Next(func(piece []byte, more bool, err error) {
 		body := append(body, piece...)
-		c.Post(func() {
+		ln.Post(func() {
 			op.Reply.Body = body
 			if !more {
 				op.pieces = nil
 			}
-			c.touch()
+			ln.Touch()
 			done(err)
 		})
 	})

@@ -1,6 +1,7 @@
-package conn
+package calls
 
 import (
+	"lanternfall.example/tallow/internal/base/buffers"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -14,21 +15,21 @@ const errBrokeOff command.Error = "TRYAGAIN the long reply of this read broke of
 // secureReply is called for the next reply until it returns true, if that is long.
 func (op *Call) secureReply() (maySend bool) {
 	if op.gathered == nil {
-		if op.conn.pipe.SecureRange(&op.Command) {
+		if op.line.pipe.SecureRange(&op.Command) {
 			return true
 		}
 		op.gathered = &gathered{op: op}
 	}
-	c, piece := op.conn, op.Reply.Body
+	ln, piece := op.line, op.Reply.Body
 	if !op.rendered {
 		piece = resp.Render(nil, piece, op.protocol)
 	}
-	op.gathered.pieces.push(segment{data: piece, given: true})
-	op.hold(len(piece))
+	op.gathered.pieces.Push(buffers.Segment{Data: piece, Given: true})
+	op.Hold(len(piece))
 	op.Reply.Body = nil
-	c.settleAccount()
+	ln.settleAccount()
 	switch {
-	case c.account.Strained(c.heldBytes()):
+	case ln.IsStrained():
 		op.refuseGathered(command.ErrNoMemoryForReply)
 	case op.hasMore():
 		op.pulling = true
@@ -41,24 +42,24 @@ func (op *Call) secureReply() (maySend bool) {
 }
 
 func (op *Call) refuseGathered(reason command.Error) {
-	op.hold(-op.gathered.pieces.bytes)
+	op.Hold(-op.gathered.pieces.Held())
 	op.gathered = nil
 	op.refuseReply(reason)
 	op.StopFollowers()
-	op.conn.touch()
+	op.line.Touch()
 }
 
 // gathered is a whole reply in wire form. It is still sent at its client's pace, since the writes behind it wait for that.
 type gathered struct {
 	op     *Call
-	pieces backlog
+	pieces buffers.Queue
 }
 
 func (g *gathered) Next(done func(piece []byte, more bool, err error)) {
-	piece := g.pieces.front()
-	g.pieces.consume(len(piece))
-	g.op.hold(-len(piece))
-	done(piece, !g.pieces.empty(), nil)
+	piece := g.pieces.Front()
+	g.pieces.Consume(len(piece))
+	g.op.Hold(-len(piece))
+	done(piece, !g.pieces.IsEmpty(), nil)
 }
 
 func (*gathered) Close() {}

@@ -1,26 +1,25 @@
-package conn
+package calls
 
 import (
 	"slices"
 	"sync"
 	"time"
 
-	"lanternfall.example/tallow/internal/base/overload"
 	"lanternfall.example/tallow/internal/base/prefetch"
+	"lanternfall.example/tallow/internal/front/pacing"
 	"lanternfall.example/tallow/internal/front/stats"
 	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // maxBatch bounds one Submit, so that the core can start on a long pipeline.
 const maxBatch = 256
 
-// A worker runs a set of connections, and owns the scratch space that they take
+// A Worker runs a set of connections, and owns the scratch space that they take
 // turns to use, so that an idle connection holds no buffer.
-type worker struct {
-	server   *Server
+type Worker struct {
+	host     *Host
 	counters *stats.Shard
 	mailbox  mailbox
 	loop     transport.Loop // nil under the portable transport
@@ -31,51 +30,45 @@ type worker struct {
 	indexQueues     map[clustermap.PartitionID]*indexQueue
 	spareIndexQueue *indexQueue
 
-	now     time.Duration   // since the server started; read once for many requests
-	sockets transport.Queue // as of late, if its transport knows
+	now time.Duration // since the server started; read once for many requests
 	// beatAt is the time of the latest heartbeat, and lookedAt that of the one before.
 	beatAt, lookedAt time.Duration
-	runQueues
-	strain strain
-	batch  []*call.Request // parsed but not yet submitted
-	dirty  []*Conn         // those that must advance
+	pacer            pacing.Pacer
+	batch            []*call.Request // parsed but not yet submitted
+	dirty            []*Line         // those that must advance
 
 	// Spare slices, swapped with those in use to save allocations.
-	spareDirty    []*Conn
+	spareDirty    []*Line
 	spareFinished []*call.Request
 
 	calls   callPool
-	args    [128][]byte
-	parsed  command.Command // here, since a pointer to a local would escape through Handler
 	payload []byte
 	output  []byte
 	// maxScratch is the largest payload or output buffer worth keeping.
 	maxScratch int
 }
 
-func (s *Server) newWorker(thread transport.Thread) transport.Worker {
-	w := &worker{server: s, counters: s.stats.Shard(thread.Index), loop: thread.Loop, maxScratch: thread.ScratchBytes, mailbox: mailbox{wake: thread.Wake}}
-	w.strain.gauge.Wait = overload.UsualWait
+// NewWorker returns the worker of a thread. If that may run several, sharedBy says how many pairs of them.
+func NewWorker(host *Host, thread transport.Thread, counters *stats.Shard, sharedBy int) *Worker {
+	w := &Worker{host: host, counters: counters, loop: thread.Loop, maxScratch: thread.ScratchBytes, mailbox: mailbox{wake: thread.Wake}}
 	w.calls.keep = w.maxScratch / (2 * maxPooledBytes)
-	if w.loop != nil && s.config.Host != nil { // which may run all the loops on one thread
-		w.strain.splitBy = s.config.Loops / 2
-	}
+	w.pacer.Init(&w.now, sharedBy, thread.Wake)
 	if w.loop != nil {
 		w.readClock()
 		w.beatAt = w.now
 		w.beat()
 	}
-	if w.loop != nil && s.service.NewSpeculator != nil {
+	if w.loop != nil && host.NewSpeculator != nil {
 		w.startSpeculating()
 	}
 	return w
 }
 
 // startSpeculating has the worker run reads speculatively, except on the host's goroutine, where that would spare the host nothing.
-func (w *worker) startSpeculating() {
-	speculate := w.server.service.NewSpeculator()
+func (w *Worker) startSpeculating() {
+	speculate := w.host.NewSpeculator()
 	w.maySpeculate = func(partition clustermap.PartitionID) bool {
-		return !w.loop.IsInline() && w.server.service.IsShared(partition)
+		return !w.loop.IsInline() && w.host.IsShared(partition)
 	}
 	w.speculate = func(batch []*call.Request) {
 		if !w.loop.IsInline() {
@@ -84,21 +77,22 @@ func (w *worker) startSpeculating() {
 	}
 }
 
-func (w *worker) readClock() { w.now = w.server.clock() }
+func (w *Worker) readClock() { w.now = w.host.Clock() }
 
-func (w *worker) BeginInput() time.Duration {
+// BeginInput, NoteQueue, EndInput, Post and Turn are those of [transport.Worker].
+func (w *Worker) BeginInput() time.Duration {
 	w.readClock()
 	return w.now
 }
 
-func (w *worker) NoteQueue(queue transport.Queue) { w.sockets = queue }
-func (w *worker) EndInput()                       { w.submit() }
-func (w *worker) Post(task func())                { w.mailbox.post(task) }
+func (w *Worker) NoteQueue(queue transport.Queue) { w.pacer.NoteQueue(queue) }
+func (w *Worker) EndInput()                       { w.submit() }
+func (w *Worker) Post(task func())                { w.mailbox.post(task) }
 
 // Turn submits what the connections have parsed, takes in the mail, and writes
 // the replies, each connection's in one piece. It reports whether work is left
 // for another turn, which the transport grants after looking for new input.
-func (w *worker) Turn() (busy bool) {
+func (w *Worker) Turn() (busy bool) {
 	w.submit()
 
 	finished, tasks := w.mailbox.take(w.spareFinished)
@@ -109,20 +103,19 @@ func (w *worker) Turn() (busy bool) {
 	for _, task := range tasks {
 		task()
 	}
-	w.strain.judge(w.now, w.waiting(), &w.resting)
-	w.makeVisits()
+	w.pacer.Turn()
 
 	dirty := w.dirty
 	w.dirty = w.spareDirty
-	for _, c := range dirty {
-		c.dirty = false
-		c.advance()
+	for _, ln := range dirty {
+		ln.dirty = false
+		ln.client.Advance()
 	}
 	clear(dirty)
 	w.spareDirty = dirty[:0]
 
 	w.submit()
-	return w.awaitVisits() || len(w.dirty) > 0
+	return w.pacer.AwaitVisits() || len(w.dirty) > 0
 }
 
 // takeBack fetches several requests at a time, since they are in the cache of the processor that finished them.
@@ -146,19 +139,19 @@ func takeBack(finished []*call.Request) {
 	}
 }
 
-// after has the worker run task once the delay has passed.
-func (w *worker) after(delay time.Duration, task func()) *time.Timer {
+// After has the worker run task once the delay has passed.
+func (w *Worker) After(delay time.Duration, task func()) *time.Timer {
 	return time.AfterFunc(delay, func() { w.mailbox.post(task) })
 }
 
-func (w *worker) add(request *call.Request) {
+func (w *Worker) add(request *call.Request) {
 	w.batch = append(w.batch, request)
 	if len(w.batch) == maxBatch {
 		w.submit()
 	}
 }
 
-func (w *worker) submit() {
+func (w *Worker) submit() {
 	if w.speculate != nil {
 		w.batch = w.divertToIndexQueues(w.batch)
 	}
@@ -166,7 +159,7 @@ func (w *worker) submit() {
 		if w.speculate != nil {
 			w.speculate(w.batch)
 		}
-		w.server.service.Submit(w.batch)
+		w.host.Submit(w.batch)
 		clear(w.batch)
 		w.batch = w.batch[:0]
 	}
@@ -203,4 +196,14 @@ func (m *mailbox) take(spare []*call.Request) (finished []*call.Request, tasks [
 	finished, tasks = m.finished, m.tasks
 	m.finished, m.tasks = spare, nil
 	return finished, tasks
+}
+
+// heartbeat is how often an event loop notes that it is running.
+const heartbeat = 50 * time.Millisecond
+
+// beat keeps lookedAt at a time since which the worker has looked at all its sockets. So input that it finds is no older than
+// that, even if the process has been paused. It is the time of the beat before the last, since a pause may end with a beat.
+func (w *Worker) beat() {
+	w.lookedAt, w.beatAt = w.beatAt, w.now
+	w.After(heartbeat, w.beat)
 }

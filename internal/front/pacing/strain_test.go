@@ -1,4 +1,4 @@
-package conn
+package pacing
 
 import (
 	"testing"
@@ -38,7 +38,7 @@ func TestAWorkerRefusesOnlyWhenItFallsBehindACrowd(t *testing.T) {
 }
 
 func TestALateWorkerSparesOtherSlotsIfOneIsHot(t *testing.T) {
-	c := &Conn{worker: &worker{strain: strain{refused: mostRefusals}}, unlucky: true}
+	c := &Place{pacer: &Pacer{now: new(time.Duration), strain: strain{refused: mostRefusals}}, unlucky: true}
 	for slot := range clustermap.Slot(1000) {
 		if !c.IsTooBusyFor(slot) {
 			t.Fatalf("slot %d was spared although the load is spread", slot)
@@ -55,19 +55,21 @@ func TestALateWorkerSparesOtherSlotsIfOneIsHot(t *testing.T) {
 
 func TestVisitsThatBeganTogetherAreSpread(t *testing.T) {
 	const conns = 1000
-	w := &worker{now: time.Second}
+	now := time.Second
+	w := new(Pacer)
+	w.Init(&now, 1, nil)
 	visits := 0
 	for range conns {
-		c := &Conn{worker: w, socket: &countedSocket{reads: &visits}, streak: streak{lastAt: time.Hour}}
+		c := &Place{pacer: w, reader: countedReader{&visits}, refusedAt: time.Hour}
 		c.slowTo(resting)
 	}
 	busiest := 0
-	for w.now < 3*time.Second {
-		w.now, visits = w.now+visitTick, 0
+	for now < 3*time.Second {
+		now, visits = now+visitTick, 0
 		for w.restIsOver() {
-			w.makeVisits()
+			w.Turn()
 		}
-		if w.now > 2*time.Second {
+		if now > 2*time.Second {
 			busiest = max(busiest, visits)
 		}
 	}
@@ -78,9 +80,12 @@ func TestVisitsThatBeganTogetherAreSpread(t *testing.T) {
 
 func TestACrowdOnAHotSlotIsQueuedUntilItsSocketsAreEmpty(t *testing.T) {
 	const crowd, hot = 1000, 7
-	w, visits := &worker{now: time.Second, sockets: transport.Queue{Wait: crowdedWait}}, 0
-	send := func(slot clustermap.Slot) *Conn {
-		c := &Conn{worker: w, socket: &countedSocket{reads: &visits}}
+	now := time.Second
+	w, visits := new(Pacer), 0
+	w.Init(&now, 1, nil)
+	w.NoteQueue(transport.Queue{Wait: crowdedWait})
+	send := func(slot clustermap.Slot) *Place {
+		c := &Place{pacer: w, reader: countedReader{&visits}}
 		c.IsTooBusyFor(slot)
 		return c
 	}
@@ -88,27 +93,24 @@ func TestACrowdOnAHotSlotIsQueuedUntilItsSocketsAreEmpty(t *testing.T) {
 		send(hot)
 	}
 	member, bystander := send(hot), send(hot+1)
-	if member.place.pace != queued || bystander.place.pace != watched {
-		t.Fatalf("one of the crowd has pace %d, and a bystander %d", member.place.pace, bystander.place.pace)
+	if member.pace != queued || bystander.pace != watched {
+		t.Fatalf("one of the crowd has pace %d, and a bystander %d", member.pace, bystander.pace)
 	}
-	for w.awaitVisits() {
-		w.now, visits = w.now+time.Millisecond, 0
-		w.makeVisits()
+	for w.AwaitVisits() {
+		now, visits = now+time.Millisecond, 0
+		w.Turn()
 		if visits == 0 || visits > visitsInTurn {
 			t.Fatalf("a turn had %d visits", visits)
 		}
 	}
-	if member.place.pace != watched {
+	if member.pace != watched {
 		t.Error("an idle connection is still not watched")
 	}
 }
 
-type countedSocket struct {
-	transport.Socket
-	reads *int
-}
+type countedReader struct{ visits *int }
 
-func (s *countedSocket) Read() bool {
-	*s.reads++
-	return false
+func (r countedReader) Visit(int) (started, commands int) {
+	*r.visits++
+	return 0, 0
 }

@@ -1,6 +1,8 @@
-package conn
+package calls
 
 import (
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,32 +34,56 @@ type Parker struct {
 	TimeOut func()
 }
 
-type parkedCall struct {
-	command *command.Command
-	giveUp  func()
-	timeOut func()
+// A Wait is a call that is parked.
+type Wait struct {
+	Parker
+	Command *command.Command
+	host    *Host
 	// denied is the reply, if the wait has been given up because its user may no longer run the command.
 	denied error
-	// isEnding says that a change of users waits for the call to return.
+	// isEnding says that it counts in its host's Ending.
 	isEnding bool
 }
 
-// MayPark reports whether the command being dispatched is one that waits. Those of Tallow's own client wait only under TALLOW PARK.
-func (c *Conn) MayPark(parsed *command.Command) bool {
-	return parsed.Waits() && !c.Tagged() && !c.session.Transaction.Open()
+// Waits yields the line's parked calls.
+func (ln *Line) Waits() iter.Seq[*Wait] { return maps.Values(ln.parked) }
+
+// HasWaits reports whether there are any.
+func (ln *Line) HasWaits() bool { return len(ln.parked) > 0 }
+
+// Deny gives up a wait whose user may no longer run its command. It gets reason, unless it has taken something.
+func (w *Wait) Deny(reason func() error) {
+	if w.denied == nil {
+		w.denied = reason()
+		w.noteEnding()
+		w.GiveUp()
+	}
+}
+
+// Recall ends a wait as its timeout would, for a change of users.
+func (w *Wait) Recall() {
+	w.noteEnding()
+	w.TimeOut()
+}
+
+func (w *Wait) noteEnding() {
+	if !w.isEnding {
+		w.isEnding = true
+		w.host.Ending.Add(1)
+	}
 }
 
 // Park notes that the call waits until it is answered, and keeps the command. If it returns false, it has refused the call.
 func (op *Call) Park(kept *command.Command, parker Parker) bool {
 	parks := op.park(kept, parker)
 	if parks {
-		op.conn.pipe.Start(&op.Command)
+		op.line.pipe.Start(&op.Command)
 	}
 	return parks
 }
 
 func (op *Call) park(kept *command.Command, parker Parker) bool {
-	c := op.conn
+	ln := op.line
 	bytes := kept.DecodedBytes() + kept.KeyCount()*awaitedKeyBytes
 	for _, arg := range kept.Args {
 		bytes += 2 * len(arg)
@@ -72,36 +98,36 @@ func (op *Call) park(kept *command.Command, parker Parker) bool {
 	case kept.CannotWait():
 		op.Refuse(command.ErrWaitUnderID.Error())
 		return false
-	case !c.hasRoomToPark(bytes):
+	case !ln.hasRoomToPark(bytes):
 		op.Refuse(errTooManyParked.Error())
 		return false
 	}
-	op.hold(bytes)
-	if !c.Tagged() {
+	op.Hold(bytes)
+	if !ln.Tagged() {
 		op.HoldBackLaterCommands()
 	}
-	if c.parked == nil {
-		c.parked = map[*Call]*parkedCall{}
+	if ln.parked == nil {
+		ln.parked = map[*Call]*Wait{}
 	}
-	c.parked[op], c.hasWritten = &parkedCall{command: kept, giveUp: parker.GiveUp, timeOut: parker.TimeOut}, true
-	c.worker.server.parked.Add(1)
+	ln.parked[op], ln.hasWritten = &Wait{Parker: parker, Command: kept, host: ln.worker.host}, true
+	ln.worker.host.Parked.Add(1)
 	op.Then = (*Call).unpark
 	return true
 }
 
 // hasRoomToPark keeps a link from being paused, which only its client could end.
-func (c *Conn) hasRoomToPark(bytes int) bool {
-	if !c.Tagged() {
-		return bytes <= maxPooledBytes || c.hasMemory(bytes)
+func (ln *Line) hasRoomToPark(bytes int) bool {
+	if !ln.Tagged() {
+		return bytes <= maxPooledBytes || ln.HasMemory(bytes)
 	}
 	const spareCalls = 1024
-	return !c.isFullWithout(load{calls: -spareCalls, bytes: -2 * bytes}) && c.hasMemory(bytes)
+	return !ln.isFullWithout(load{calls: -spareCalls, bytes: -2 * bytes}) && ln.HasMemory(bytes)
 }
 
 // ParkAtCore is Park for a call that will be submitted.
 func (op *Call) ParkAtCore(parsed *command.Command, wait *call.Wait, timeout time.Duration) bool {
-	c := op.conn
-	timeOut := func() { c.endWait(wait) }
+	ln := op.line
+	timeOut := func() { ln.endWait(wait) }
 	giveUp := func() {
 		op.Abandoned.Store(true)
 		timeOut()
@@ -109,9 +135,9 @@ func (op *Call) ParkAtCore(parsed *command.Command, wait *call.Wait, timeout tim
 	if !op.park(parsed.Clone(), Parker{giveUp, timeOut}) {
 		return false
 	}
-	if c.Tagged() {
-		c.heardAt.Store(int64(c.worker.now))
-		wait.IsSilent = c.isSilent
+	if ln.Tagged() {
+		ln.heardAt.Store(int64(ln.worker.now))
+		wait.IsSilent = ln.isSilent
 	}
 	timer, unpark := time.AfterFunc(timeout, timeOut), op.Then
 	op.Wait, op.Takes, op.AtBackup = wait, parsed.Takes(), false
@@ -122,44 +148,44 @@ func (op *Call) ParkAtCore(parsed *command.Command, wait *call.Wait, timeout tim
 	return true
 }
 
-func (c *Conn) isSilent() bool {
-	return time.Since(c.worker.server.started)-time.Duration(c.heardAt.Load()) > linkSilence
+func (ln *Line) isSilent() bool {
+	return ln.worker.host.Clock()-time.Duration(ln.heardAt.Load()) > linkSilence
 }
 
-func (c *Conn) endWait(wait *call.Wait) {
+func (ln *Line) endWait(wait *call.Wait) {
 	if !wait.Ended.Swap(true) {
-		c.worker.server.service.Post(wait.Review)
+		ln.worker.host.Post(wait.Review)
 	}
 }
 
-// reviewParked ends the waits of a server that is stopping.
-func (c *Conn) reviewParked() {
-	if !c.Tagged() && c.worker.server.draining.Load() {
-		for _, wait := range c.parked {
-			wait.timeOut()
+// ReviewParked ends the waits of a server that is stopping.
+func (ln *Line) ReviewParked() {
+	if !ln.Tagged() && ln.worker.host.Draining.Load() {
+		for _, wait := range ln.parked {
+			wait.TimeOut()
 		}
 	}
 }
 
 // unpark takes the answer of a parked call.
 func (op *Call) unpark() {
-	c := op.conn
-	denied, isEnding := c.parked[op].denied, c.parked[op].isEnding
-	delete(c.parked, op)
-	c.worker.server.parked.Add(-1)
+	ln := op.line
+	denied, isEnding := ln.parked[op].denied, ln.parked[op].isEnding
+	delete(ln.parked, op)
+	ln.worker.host.Parked.Add(-1)
 	if isEnding {
-		c.worker.server.deniedWaits.Add(-1)
+		ln.worker.host.Ending.Add(-1)
 	}
 	if denied != nil && (op.refusal() == command.Unavailable || op.isNull()) {
 		op.Refuse(denied.Error())
 		return
 	}
-	if c.Tagged() {
+	if ln.Tagged() {
 		op.conclude()
 		return
 	}
-	c.receivedAt = c.worker.now // the commands behind it have not been waiting for the server
-	if foundNothing := op.Abandoned.Load() && c.HasLeft() && op.refusal() == command.Unavailable; foundNothing || op.isNull() {
+	ln.receivedAt = ln.worker.now // the commands behind it have not been waiting for the server
+	if foundNothing := op.Abandoned.Load() && ln.HasLeft() && op.refusal() == command.Unavailable; foundNothing || op.isNull() {
 		op.Answer(resp.AppendNullArray(op.Reply.Body[:0]))
 		return
 	}

@@ -1,4 +1,4 @@
-package conn
+package calls
 
 import (
 	"bytes"
@@ -16,16 +16,17 @@ const (
 	// maxPooledBytes is the largest buffer that a pooled call keeps.
 	maxPooledBytes = 4 << 10
 
-	errUnexpectedReply command.Error = "ERR a partition gave an unexpected reply"
+	// ErrUnexpectedReply is for a reply that the server needs for itself, and can't use.
+	ErrUnexpectedReply command.Error = "ERR a partition gave an unexpected reply"
 )
 
 // A Call is one command on its way from request to reply, or one part of a command that
 // spans partitions. Only its connection's worker may use it, except between Start and Finish.
 type Call struct {
 	pipeline.Command // its Reply holds the answer, even if no backend sees the call
-	// worker is its conn's. Here it spares the core a cache miss.
-	worker *worker
-	conn   *Conn
+	// worker is its line's. Here it spares the core a cache miss.
+	worker *Worker
+	line   *Line
 
 	// Then, if set, takes the call's next answer in place of the client. It must answer or release the call.
 	Then func(*Call)
@@ -33,20 +34,23 @@ type Call struct {
 	Resume func(refusal error)
 	// Verdict is set by a handler that makes the call a provisional take, as Provisional asks.
 	Verdict func(delivered bool)
-	accept  func() // see Asker
+	accept  func() // see NewTaker
+	// Each of these may be nil. GiveUp answers a call that has expired, if no backend or Forwarder has it.
+	// Refused is told if the call's reply is a refusal, and Released when that has been sent or thrown away.
+	GiveUp, Refused, Released func()
+	// Resent says that it is [command.Call.Resent], and PageBytes is its [command.Command.MostPageBytes].
+	Resent    bool
+	PageBytes int
 
-	spec        *command.Spec  // until it has been counted
-	guard       *command.Guard // of a block under WATCH
-	publication *publication   // of a PUBLISH
-	sender      string         // see survey.Sender
-	protocol    resp.Protocol
-	notes       notes
-	startedAt   time.Duration
+	spec      *command.Spec // until it has been counted
+	sender    string        // see survey.Sender
+	protocol  resp.Protocol
+	notes     notes
+	startedAt time.Duration
 
-	bytes        int // counted in the conn's callBytes
+	bytes        int // counted in the line's callBytes
 	requestBytes int // the part of those that its request takes
 	asideBytes   int // see chargeAside
-	pageBytes    int // see command.Command.MostPageBytes
 
 	rendered bool // Reply.Body is in wire form
 	pulling  bool // its stream's next piece is being made, or its reply rendered
@@ -63,43 +67,47 @@ const (
 	estimated    notes = 1 << iota // in a replyEstimate
 	stuck                          // in its link's stuck load
 	cameInPieces                   // in repliesInPieces
-	failedWatch                    // in unsentWatchErrors
 	invalid                        // it was refused as it was read
 	isPiece                        // its reply continues one that has begun
-	watching                       // it is a WATCH
 )
 
 func (op *Call) has(note notes) bool { return op.notes&note != 0 }
 
-func callOrNil(c *pipeline.Command) *Call {
-	if c == nil {
+func callOrNil(cmd *pipeline.Command) *Call {
+	if cmd == nil {
 		return nil
 	}
-	return callOf(&c.Request)
+	return callOf(&cmd.Request)
 }
 
 func callOf(request *call.Request) *Call { return request.Owner.(*Call) }
 
 // NewPart returns a call that has no reply of its own. Its answer goes to then, which must release it.
-func (c *Conn) NewPart(then func(*Call)) *Call {
-	part := c.takeCall()
+func (ln *Line) NewPart(then func(*Call)) *Call {
+	part := ln.takeCall()
 	part.Then = then
-	c.pipe.AddPart(&part.Command, c.worker.now)
+	ln.pipe.AddPart(&part.Command, ln.worker.now)
 	return part
 }
 
-// newCall returns the call for the client's next command.
-func (c *Conn) newCall() *Call {
-	op := c.takeCall()
-	op.protocol = c.session.Protocol()
-	c.pipe.Add(&op.Command, c.worker.now)
+// NewCall returns the call for the client's next command. Spec is nil if that is unknown.
+func (ln *Line) NewCall(spec *command.Spec, protocol resp.Protocol) *Call {
+	op := ln.takeCall()
+	op.spec, op.protocol = spec, protocol
+	ln.pipe.Add(&op.Command, ln.worker.now)
 	return op
 }
 
-func (c *Conn) takeCall() *Call {
-	op := c.worker.calls.get()
-	op.Owner, op.conn, op.worker = op, c, c.worker
-	c.calls++
+// SetProtocol changes that in which the reply is sent.
+func (op *Call) SetProtocol(protocol resp.Protocol) { op.protocol = protocol }
+
+// NoteInvalid says that the call is refused as it was read.
+func (op *Call) NoteInvalid() { op.notes |= invalid }
+
+func (ln *Line) takeCall() *Call {
+	op := ln.worker.calls.get()
+	op.Owner, op.line, op.worker = op, ln, ln.worker
+	ln.calls++
 	return op
 }
 
@@ -108,10 +116,10 @@ func (op *Call) SubmitCommand(parsed *command.Command) {
 	if !op.fitsLink() {
 		return
 	}
-	w := op.conn.worker
+	w := op.line.worker
 	payload := parsed.AppendPayload(w.payload)
 	w.payload = buffers.Reuse(payload, w.maxScratch)
-	if op.Number != 0 && op.Number == op.conn.resent {
+	if op.Resent {
 		command.MarkResent(payload)
 	}
 	op.submit(payload, parsed.Writes(), w.payload == nil, parsed.Spec.Is(command.Brief))
@@ -124,7 +132,7 @@ func (op *Call) SubmitBlock(block *command.Block) {
 		return
 	}
 	payload := block.AppendPayload(nil)
-	if op.conn.blockStart.number == op.conn.resent {
+	if op.Resent {
 		command.MarkResent(payload)
 	}
 	op.submit(payload, block.Writes(), true, false)
@@ -144,7 +152,7 @@ func (op *Call) Submit(payload []byte, write bool) { op.submit(payload, write, f
 
 // submit takes a payload that is given, and that nothing else refers to, without a copy.
 func (op *Call) submit(payload []byte, write, given, brief bool) {
-	c := op.conn
+	ln := op.line
 	switch {
 	case given:
 		op.Payload = payload
@@ -153,30 +161,31 @@ func (op *Call) submit(payload []byte, write, given, brief bool) {
 	default:
 		op.Payload = append(op.Payload, payload...)
 	}
-	op.Behind, op.Conn = c.pipe.UnderWay() > 0, c.session.ID()
-	op.sender = c.currentSender()
-	op.start(len(payload), write)
+	op.Behind, op.Conn = ln.pipe.UnderWay() > 0, ln.id
+	op.sender = ln.client.Sender()
+	op.Begin(len(payload), write)
 	if op.IsPart() { // its reply is gathered by its command, not sent
-		op.Turn = c.pipe.Turn()
+		op.Turn = ln.pipe.Turn()
 	} else {
-		op.Allowance = &c.allowance
+		op.Allowance = &ln.allowance
 	}
 	if op.IsPart() || op.Pass(brief) {
-		c.worker.add(&op.Request)
+		ln.worker.add(&op.Request)
 	}
 }
 
 // Start hands the call to another goroutine, which must finish it. Size is the memory that its request takes.
 func (op *Call) Start(size int, write bool) {
-	op.start(size, write)
+	op.Begin(size, write)
 	op.expectReply()
 }
 
-func (op *Call) start(size int, write bool) {
-	c := op.conn
-	op.Write, op.startedAt, op.Waited = write, c.worker.now, c.worker.now-c.receivedAt
-	c.hasWritten = c.hasWritten || write
-	c.pipe.Start(&op.Command)
+// Begin is Start for a call that its own worker will answer, and whose reply is short.
+func (op *Call) Begin(size int, write bool) {
+	ln := op.line
+	op.Write, op.startedAt, op.Waited = write, ln.worker.now, ln.worker.now-ln.receivedAt
+	ln.hasWritten = ln.hasWritten || write
+	ln.pipe.Start(&op.Command)
 	op.holdRequest(size)
 }
 
@@ -197,12 +206,12 @@ func Finish(requests []*call.Request) {
 // Finish ends a started call with a neutral reply, which it keeps. Any goroutine may call it.
 func (op *Call) Finish(reply []byte) {
 	op.Outcome, op.Reply.Body = call.Done, reply
-	op.conn.worker.mailbox.deliver(&op.Request)
+	op.line.worker.mailbox.deliver(&op.Request)
 }
 
 // FinishRendered is Finish for a reply in wire form, which it copies.
 func (op *Call) FinishRendered(wire []byte) {
-	if op.mayRefuseReply(len(wire)) && !op.conn.worker.server.budget.Fits(len(wire)) {
+	if op.mayRefuseReply(len(wire)) && !op.line.worker.host.Budget.Fits(len(wire)) {
 		op.Finish(resp.AppendError(op.Reply.Body, command.ErrNoMemoryForReply.Error()))
 		return
 	}
@@ -212,20 +221,22 @@ func (op *Call) FinishRendered(wire []byte) {
 
 // returned takes a finished call back on its worker.
 func (op *Call) returned() {
-	c := op.conn
-	w := c.worker
+	ln := op.line
+	w := ln.worker
 	if op.asideBytes != 0 {
 		op.chargeAside(-op.asideBytes)
 	}
 	op.endStuck()
-	c.noteReply(op)
+	ln.noteReply(op)
 	op.LeaveBudget()
-	op.logIfSlow()
+	if log := w.host.SlowLog; op.Ran > 0 && log != nil && log.Wants(op.Ran) {
+		log.Add(op.Payload, op.Ran, op.sender)
+	}
 	if op.Wait == nil && op.spec != tallowSpec { // those wait by their clients' choice, as a gateway does for news
 		w.counters.NoteLatency(op.Write, w.now-op.startedAt)
 	}
 	if op.Outcome != call.Done {
-		op.Reply.Body = resp.AppendError(op.Reply.Body[:0], w.server.service.Explain(op))
+		op.Reply.Body = resp.AppendError(op.Reply.Body[:0], w.host.Explain(op))
 	}
 	op.conclude()
 }
@@ -248,13 +259,19 @@ func (op *Call) AnswerShared(wire []byte) {
 	op.conclude()
 }
 
+// AnswerInPieces is Answer for a reply in wire form that is made as its client reads it.
+func (op *Call) AnswerInPieces(pieces Pieces) {
+	op.pieces = pieces
+	op.AnswerRendered(op.Reply.Body)
+}
+
 // Refuse answers a call with an error.
 func (op *Call) Refuse(message string) { op.Answer(resp.AppendError(op.Reply.Body[:0], message)) }
 
 // conclude passes on a call that has its reply.
 func (op *Call) conclude() {
-	c := op.conn
-	c.touch()
+	ln := op.line
+	ln.Touch()
 	if op.Removes {
 		op.giveVerdict()
 	}
@@ -266,16 +283,16 @@ func (op *Call) conclude() {
 	}
 	op.count()
 	op.noteTaken()
-	if op.guard != nil && op.refusal() != command.NotRefused {
-		c.session.Transaction.KeepGuard(op.guard)
+	if op.Refused != nil && op.refusal() != command.NotRefused {
+		op.Refused()
 	}
-	if c.state < orphaned {
+	if !ln.closed {
 		if op.isLong() {
 			op.setAside()
 		}
 		op.holdReply()
 	}
-	if c.pipe.Answer(&op.Command, op.hasMore()); c.state >= orphaned {
+	if ln.pipe.Answer(&op.Command, op.hasMore()); ln.closed {
 		op.Release()
 	}
 }
@@ -286,29 +303,29 @@ func (op *Call) settle() {
 	if op.Write && outcome == command.NotRefused && op.isError() && command.IsTooLong(op.Err()) { // as when APPEND outgrows a value
 		outcome = command.Withheld
 	}
-	op.conn.pipe.Settle(&op.Command, outcome, op.worker.now)
+	op.line.pipe.Settle(&op.Command, outcome, op.worker.now)
 }
 
 // Release ends a call that is not under way.
 func (op *Call) Release() {
-	c := op.conn
-	c.pipe.Release(&op.Command)
+	ln := op.line
+	ln.pipe.Release(&op.Command)
 	if op.IsAssured() {
-		c.worker.server.budget.Add(-int64(op.pageBytes))
+		ln.worker.host.Budget.Add(-int64(op.PageBytes))
 	}
 	op.closeStream()
 	op.RefundReply()
 	if op.has(cameInPieces) {
-		c.repliesInPieces--
+		ln.repliesInPieces--
 	}
-	c.calls--
-	c.callBytes -= op.bytes
-	if op.has(failedWatch) {
-		c.unsentWatchErrors--
+	ln.calls--
+	ln.callBytes -= op.bytes
+	if op.Released != nil {
+		op.Released()
 	}
 
-	if c.streak.run == op {
-		c.streak.run = nil
+	if ln.shedRun == op {
+		ln.shedRun = nil
 	}
 
 	payload, body := buffers.Reuse(op.Payload, maxPooledBytes), buffers.Recycle(op.Reply.Body, maxPooledBytes)
@@ -317,7 +334,7 @@ func (op *Call) Release() {
 	}
 	*op = Call{}
 	op.Payload, op.Reply.Body = payload, body
-	c.worker.calls.put(op)
+	ln.worker.calls.put(op)
 }
 
 func (op *Call) isError() bool { return !op.rendered && resp.IsError(op.Reply.Body) }
@@ -355,7 +372,7 @@ func (op *Call) Decode() (value resp.Value, err error) {
 		value, err = resp.Decode(whole, resp.RESP2)
 	}
 	if err != nil {
-		return value, errUnexpectedReply
+		return value, ErrUnexpectedReply
 	}
 	return value, nil
 }
@@ -367,20 +384,20 @@ func (op *Call) Pull(done func(error)) {
 		op.pullPiece(done)
 		return
 	}
-	c, stream, body := op.conn, op.Reply.More, op.Reply.Body
+	ln, stream, body := op.line, op.Reply.More, op.Reply.Body
 	pull := func() {
 		body, more, err := stream.Next(body)
 		if !more || err != nil {
 			stream.Close()
 			stream = nil
 		}
-		c.Post(func() {
+		ln.Post(func() {
 			op.Reply, op.rendered = call.Reply{Body: body, More: stream}, false
-			c.touch()
+			ln.Touch()
 			done(err)
 		})
 	}
-	c.worker.server.service.Post(func() { stream.Load(pull) })
+	ln.worker.host.Post(func() { stream.Load(pull) })
 }
 
 // hasMore reports whether the call's reply goes on beyond what is at hand.
@@ -399,6 +416,6 @@ func (op *Call) closeStream() {
 	}
 	if stream := op.Reply.More; stream != nil {
 		op.Reply.More = nil
-		op.conn.worker.server.service.Post(stream.Close)
+		op.line.worker.host.Post(stream.Close)
 	}
 }

@@ -1,4 +1,4 @@
-package conn
+package pacing
 
 import (
 	"math/rand/v2"
@@ -27,11 +27,11 @@ const (
 )
 
 // waiting describes the queue of all the sockets that are to be read as soon as possible.
-func (w *worker) waiting() transport.Queue {
-	return transport.Queue{Wait: max(w.sockets.Wait, w.queued.wait(w.now)), Sockets: w.sockets.Sockets + w.queued.count}
+func (w *Pacer) waiting() transport.Queue {
+	return transport.Queue{Wait: max(w.sockets.Wait, w.queued.wait(*w.now)), Sockets: w.sockets.Sockets + w.queued.count}
 }
 
-func (w *worker) isCrowded() bool { return w.waiting().Wait >= crowdedWait }
+func (w *Pacer) isCrowded() bool { return w.waiting().Wait >= crowdedWait }
 
 // A strain is how far a worker is behind its clients.
 type strain struct {
@@ -39,7 +39,6 @@ type strain struct {
 	// refused is the share of arrivals to refuse.
 	refused float64
 
-	// splitBy, if above one, is how many times smaller its crowds are than if its server had two workers.
 	splitBy int
 
 	hotSlot clustermap.Slot
@@ -95,17 +94,17 @@ func (s *strain) follow(slot clustermap.Slot) {
 }
 
 // CrowdRests reports whether many of the worker's connections are being refused for overload.
-func (c *Conn) CrowdRests() bool { return c.worker.strain.crowdOf(c.worker.resting.count) >= leastRota }
+func (w *Pacer) CrowdRests() bool { return w.strain.crowdOf(w.resting.count) >= leastRota }
 
 // IsTooBusyFor reports whether the worker has no time for the command being dispatched.
 // If one slot causes most of its load, only that slot's commands are refused, and their connections yield to the others.
-func (c *Conn) IsTooBusyFor(slot clustermap.Slot) bool {
-	s := &c.worker.strain
+func (p *Place) IsTooBusyFor(slot clustermap.Slot) bool {
+	s := &p.pacer.strain
 	s.follow(slot)
 	spread := s.lead < hotLead
 	hot := !spread && slot == s.hotSlot
-	if hot && c.place.pace == watched && c.worker.isCrowded() {
-		c.slowTo(queued)
+	if hot && p.pace == watched && p.pacer.isCrowded() {
+		p.slowTo(queued)
 	}
-	return c.unlucky && s.isLate() && (spread || hot)
+	return p.unlucky && s.isLate() && (spread || hot)
 }

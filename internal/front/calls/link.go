@@ -1,9 +1,9 @@
-package conn
+package calls
 
 import (
 	"sync/atomic"
-	"time"
 
+	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -13,7 +13,7 @@ import (
 // cancellations and pings unread. So calls that a partition keeps for long do not pause a link. Further requests
 // to that partition are refused instead, for as long as the link would be full, and the client sends them again.
 type link struct {
-	conn    *Conn
+	line    *Line
 	watched atomic.Bool // review is due
 	// stuck counts the calls that have been under way for call.StuckAfter while the link was paused.
 	stuck   load
@@ -25,13 +25,12 @@ type link struct {
 // A load counts calls, and the bytes of their requests.
 type load struct{ calls, bytes int }
 
-func (c *Conn) becomeLink() {
-	if c.link != nil {
+func (ln *Line) becomeLink() {
+	if ln.link != nil {
 		return
 	}
-	c.link = &link{conn: c}
-	started := c.worker.server.started
-	c.allowance.Shares.Store(&call.Shares{Now: func() time.Duration { return time.Since(started) }, LookAgain: c.link.watch})
+	ln.link = &link{line: ln}
+	ln.allowance.Shares.Store(&call.Shares{Now: ln.worker.host.Clock, LookAgain: ln.link.watch})
 }
 
 // exempt returns what does not count towards a pause. The link may be nil.
@@ -45,26 +44,26 @@ func (l *link) exempt() load {
 // watch has a link that is held up reviewed shortly. Any goroutine may call it.
 func (l *link) watch() {
 	if !l.watched.Swap(true) {
-		l.conn.worker.after(call.StuckAfter/4, l.review)
+		l.line.worker.After(call.StuckAfter/4, l.review)
 	}
 }
 
 func (l *link) review() {
-	c := l.conn
+	ln := l.line
 	l.watched.Store(false)
-	if c.pipe.UnderWay() == 0 {
+	if ln.pipe.UnderWay() == 0 {
 		return
 	}
-	for started := range c.pipe.Started() {
-		if !c.heldBack {
+	for started := range ln.pipe.Started() {
+		if !ln.client.IsHeldBack() {
 			break
 		}
-		if op := callOf(&started.Request); !op.has(stuck) && c.worker.now-op.startedAt >= call.StuckAfter && op.publication == nil {
+		if op := callOf(&started.Request); !op.has(stuck) && ln.worker.now-op.startedAt >= call.StuckAfter && !op.Is(pipeline.Message) {
 			op.notes |= stuck
 			l.countStuck(op, 1)
 		}
 	}
-	c.touch()
+	ln.Touch()
 }
 
 func (l *link) countStuck(op *Call, change int) {
@@ -82,14 +81,14 @@ func (l *link) countStuck(op *Call, change int) {
 func (op *Call) endStuck() {
 	if op.has(stuck) {
 		op.notes &^= stuck
-		op.conn.link.countStuck(op, -1)
+		op.line.link.countStuck(op, -1)
 	}
 }
 
 // fitsLink reports whether a command may go on to its Partition, and else refuses it. Once the budget is spent,
 // a full link takes none at all, or each partition in turn could add stuck calls.
 func (op *Call) fitsLink() bool {
-	c, l := op.conn, op.conn.link
+	ln, l := op.line, op.line.link
 	if l == nil || l.stuckIn == nil || op.IsPart() {
 		return true
 	}
@@ -97,8 +96,8 @@ func (op *Call) fitsLink() bool {
 		op.Refuse(command.ErrOutOfTurn.Error())
 		return false
 	}
-	addsToStuck := l.stuckIn[op.Partition] > 0 || l.stuck.calls > 0 && c.worker.server.budget.Free() <= 0
-	if !addsToStuck || !c.isFullWithout(load{}) {
+	addsToStuck := l.stuckIn[op.Partition] > 0 || l.stuck.calls > 0 && ln.worker.host.Budget.Free() <= 0
+	if !addsToStuck || !ln.isFullWithout(load{}) {
 		return true
 	}
 	l.refused[op.Partition] = op.Number

@@ -1,4 +1,4 @@
-package conn
+package calls
 
 import (
 	"context"
@@ -10,13 +10,13 @@ import (
 // Go answers the call with the neutral reply or the error reply of work, which runs on a goroutine
 // of its own and may block. The connection's later commands wait for it.
 func (op *Call) Go(write bool, work func(context.Context) ([]byte, error)) {
-	ctx := op.conn.Waiting()
+	ctx := op.line.Waiting()
 	op.HoldBackLaterCommands()
 	op.Start(0, write)
 	go func() {
 		reply, err := work(ctx)
 		if more := len(reply) - op.asideBytes; err == nil && more > 0 {
-			if op.mayRefuseReply(more) && op.worker.server.budget.Overrun() {
+			if op.mayRefuseReply(more) && op.worker.host.Budget.Overrun() {
 				err = command.ErrNoMemoryForReply
 			} else {
 				op.chargeAside(more)
@@ -31,15 +31,15 @@ func (op *Call) Go(write bool, work func(context.Context) ([]byte, error)) {
 
 // AnswerAside is Go for work that writes nothing. On a connection that many callers share, it holds up none of the others.
 func (op *Call) AnswerAside(work func(context.Context) ([]byte, error)) {
-	c := op.conn
-	if op.Go(false, work); c.Tagged() {
-		c.pipe.SetBlocker(nil)
+	ln := op.line
+	if op.Go(false, work); ln.Tagged() {
+		ln.pipe.SetBlocker(nil)
 	}
 }
 
-// reserveAside is for the work of Go, before it builds a reply whose size it knows.
-func (op *Call) reserveAside(size int) error {
-	if op.mayRefuseReply(size) && !op.worker.server.budget.Fits(size) {
+// ReserveAside is for the work of Go, before it builds a reply whose size it knows.
+func (op *Call) ReserveAside(size int) error {
+	if op.mayRefuseReply(size) && !op.worker.host.Budget.Fits(size) {
 		return command.ErrNoMemoryForReply
 	}
 	op.chargeAside(size)
@@ -49,5 +49,5 @@ func (op *Call) reserveAside(size int) error {
 // chargeAside counts a reply until its connection does, when the call has returned.
 func (op *Call) chargeAside(size int) {
 	op.asideBytes += size
-	op.worker.server.budget.Add(int64(size))
+	op.worker.host.Budget.Add(int64(size))
 }
