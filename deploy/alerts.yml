@@ -56,7 +56,7 @@ groups:
         labels: {severity: warn}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
       - alert: TallowNodeNotJoined
-        expr: up{job="tallow"} == 1 unless on (instance) tallow_primaries
+        expr: up{job="tallow"} == 1 unless on (instance) (tallow_primaries or tallow_gateway_connections)
         for: 5m
         labels: {severity: warn}
         annotations: {summary: "{{ $labels.instance }} runs, but has not joined the cluster. Its /readyz says why."}

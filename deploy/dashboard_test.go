@@ -29,8 +29,7 @@ func get(address string) ([]byte, error) {
 	return io.ReadAll(response.Body)
 }
 
-func startPrometheus(t *testing.T, cluster *testcluster.Cluster) (address string) {
-	var targets []string
+func startPrometheus(t *testing.T, cluster *testcluster.Cluster, targets ...string) (address string) {
 	for _, node := range cluster.Nodes {
 		targets = append(targets, node.HTTPAddr)
 	}
@@ -109,19 +108,25 @@ func TestMetricsAreWellFormedAndFillEveryPanelOfTheDashboard(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 4})
 	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: cluster.Seeds()})
 	defer client.Close()
-	prometheus := startPrometheus(t, cluster)
+	gatewayHTTP := testcluster.Address(t)
+	gateway := redis.NewClient(&redis.Options{Addr: cluster.AddGateway("--http-listen", gatewayHTTP).Addr})
+	defer gateway.Close()
+	prometheus := startPrometheus(t, cluster, gatewayHTTP)
 	for query, legend := range legends {
 		testcluster.Eventually(t, func() error {
 			client.ZIncrBy(t.Context(), "board", 1, "alice")
+			gateway.ZIncrBy(t.Context(), "board", 1, "bob")
 			return checkQuery(prometheus, query, legend)
 		})
 	}
 
-	page, err := get(cluster.Primary("board").HTTPAddr + "/metrics")
-	must(t, err)
-	lint := exec.Command(testcluster.Program(t, "promtool"), "check", "metrics")
-	lint.Stdin = strings.NewReader(string(page))
-	if output, err := lint.CombinedOutput(); err != nil || !strings.Contains(string(page), "tallow_replicas") {
-		t.Errorf("promtool check metrics, on %d bytes: %v\n%s", len(page), err, output)
+	for address, name := range map[string]string{cluster.Primary("board").HTTPAddr: "tallow_replicas", gatewayHTTP: "tallow_gateway_connections"} {
+		page, err := get(address + "/metrics")
+		must(t, err)
+		lint := exec.Command(testcluster.Program(t, "promtool"), "check", "metrics")
+		lint.Stdin = strings.NewReader(string(page))
+		if output, err := lint.CombinedOutput(); err != nil || !strings.Contains(string(page), name) {
+			t.Errorf("promtool check metrics, on %d bytes: %v\n%s", len(page), err, output)
+		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net"
+	"os"
 	"runtime/debug"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 
 type gatewayCommand struct {
 	Listen            listenAddress `required:"" placeholder:"HOST:PORT" help:"Where clients connect."`
+	HTTPListen        listenAddress `name:"http-listen" placeholder:"HOST:PORT" help:"Address for health checks and metrics."`
 	Seeds             addressList   `required:"" placeholder:"ADDRS" help:"Client addresses of some nodes, as host:port,host:port,..."`
 	RequestTimeout    time.Duration `placeholder:"DURATION" help:"How long to try a request, across failovers (default: 4s)."`
 	PlainWriteTimeout time.Duration `placeholder:"DURATION" help:"How long a pipeline with a write without a request ID may make no progress. Keep it below the clients' own timeout (default: --request-timeout if that is set, or 1.5s)."`
@@ -68,12 +71,24 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	var httpListener net.Listener
+	if c.HTTPListen != "" {
+		if httpListener, err = c.listen(c.HTTPListen); err != nil {
+			return err
+		}
+	}
+	hostname, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	memoryLimit := memory.Limit()
 	buffers := gatewayBuffers(c.Buffers, memoryLimit, logger)
 	connections := min(cmp.Or(int(c.MaxConnections), files.Clients), files.Clients)
 	go governGatewayHeap(ctx, buffers, min(usableMemory(memoryLimit), debug.SetMemoryLimit(-1))) // -1 only reads GOMEMLIMIT
 	logger.Info("gateway is listening", "address", listener.Addr().String(), "tls", serverTLS != nil)
 	return gateway.Serve(ctx, listener, gateway.Config{
+		Name: net.JoinHostPort(spellHost(hostname), port), HTTP: httpListener, HTTPConnections: files.HTTP,
 		Cluster: cluster,
 		Sockets: files.Clients + files.Links,
 		Clients: conn.Config{

@@ -4,40 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/client_golang/prometheus"
 
+	"lanternfall.example/tallow/internal/front/monitor"
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/sys/openfiles"
 )
 
-// serveHTTP answers health checks and metrics until ctx ends. It needs no
-// password, so it must never show a key or a value.
+// serveHTTP answers health checks and metrics until ctx ends.
 func (n *Node) serveHTTP(ctx context.Context) {
-	routes := http.NewServeMux()
-	routes.Handle("GET /healthz", http.TimeoutHandler(check(n.checkAlive), maxBusy, "the node is hung\n"))
-	routes.Handle("GET /readyz", http.TimeoutHandler(check(n.checkReady), maxBusy, "the node is hung\n"))
-	routes.Handle("GET /metrics", promhttp.HandlerFor(n.newRegistry(), promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
-	server := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
-	openfiles.LimitHTTP(server, n.config.OpenFiles.HTTP)
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-	if err := server.Serve(n.config.HTTP); ctx.Err() == nil {
+	err := monitor.Serve(ctx, n.config.HTTP, monitor.Config{
+		Alive: n.checkAlive, Ready: n.checkReady, Patience: maxBusy,
+		Collectors: []prometheus.Collector{n.syncTimes, n.newCollector()}, Connections: n.config.OpenFiles.HTTP,
+	})
+	if err != nil {
 		n.fail(err)
 	}
-}
-
-// check answers 200, or 503 with the reason.
-func check(test func() error) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if err := test(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		_, _ = fmt.Fprintln(w, "ok")
-	})
 }
 
 // checkAlive passes once the core has had a turn, unless the disk is hung.

@@ -23,7 +23,7 @@ const (
 func (n *Node) answerSurvey(question survey.Question) survey.Report {
 	report := n.slowLog.Answer(question)
 	if question.Traffic {
-		report.Traffic = n.server.Recorder().Traffic()
+		report.Traffic, report.Gateways = n.server.Recorder().Traffic(), n.server.Gateways()
 	}
 	if question.Data {
 		report.Data = n.Figures().Data()

@@ -38,3 +38,9 @@ func (c *conn) announceSender(sender string, now instant) {
 func (c *Client) Survey(ctx context.Context, slot clustermap.Slot, question []byte) (Reply, error) {
 	return c.await(ctx, newRawRequest(slot, "TALLOW", "SURVEY", string(question)))
 }
+
+// ReportGateway leaves a gateway's encoded report at the primary of a slot.
+func (c *Client) ReportGateway(ctx context.Context, slot clustermap.Slot, report []byte) error {
+	_, err := c.await(ctx, newRawRequest(slot, "TALLOW", "GATEWAY", string(report)))
+	return err
+}

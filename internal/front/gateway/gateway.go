@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
@@ -36,6 +38,11 @@ type Config struct {
 	Clients conn.Config
 	// Sockets, if set, bounds the connections of clients and those to nodes together.
 	Sockets int
+	// Name, if set, is the gateway's in `tallow top`. Without one it sends no reports, and is never ready.
+	Name string
+	// HTTP, if set, serves health checks and metrics to at most HTTPConnections at once.
+	HTTP            net.Listener
+	HTTPConnections int
 }
 
 const (
@@ -60,6 +67,8 @@ type gateway struct {
 	users      *userFollower
 	census     census
 	surveySlot atomic.Uint32
+	// heardAt is when a node last took a report.
+	heardAt atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// Each event loop has clients of its own, and drives their sockets. So a request stays on one thread.
@@ -79,7 +88,18 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	return g.serve(ctx, listener)
+	if config.Name != "" {
+		go g.reportTraffic(ctx, config.Name)
+	}
+	if config.HTTP == nil {
+		return g.serve(ctx, listener)
+	}
+	// The checks go on while the gateway drains, so that nothing restarts it then.
+	tasks, stopping := errgroup.WithContext(ctx)
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	tasks.Go(func() error { return g.serveHTTP(life, stopping, config.HTTP, config.HTTPConnections) })
+	tasks.Go(func() error { defer end(); return g.serve(stopping, listener) })
+	return tasks.Wait()
 }
 
 func (g *gateway) serve(ctx context.Context, listener net.Listener) error {

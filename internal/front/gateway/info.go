@@ -60,19 +60,12 @@ func (c *census) take(done func()) {
 }
 
 func (g *gateway) info() []session.Section {
-	var resends, redirects, overloads uint64
-	for c := range g.clients {
-		stats := c.Stats()
-		resends += stats.Resends
-		redirects += stats.Redirects
-		overloads += stats.Overloads
-	}
-	data := g.census.get()
+	retries, data := g.retries(), g.census.get()
 	return append(session.DataSections(data), session.Section{Name: "Gateway", Fields: []session.Field{
 		{Name: "gateway_buffered_bytes", Value: g.server.Recorder().Totals().BufferedBytes},
-		{Name: "gateway_resends", Value: resends},
-		{Name: "gateway_redirects", Value: redirects},
-		{Name: "gateway_overloads", Value: overloads},
+		{Name: "gateway_resends", Value: retries.Resends},
+		{Name: "gateway_redirects", Value: retries.Redirects},
+		{Name: "gateway_overloads", Value: retries.Overloads},
 		{Name: "cluster_partitions", Value: g.model.PartitionCount()},
 		{Name: "cluster_id_retention_milliseconds", Value: data.IDRetention},
 	}})

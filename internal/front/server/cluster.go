@@ -171,6 +171,8 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 		withTag(op, args[2], h.conn.AwaitFlush)
 	case subcommand == "survey" && len(args) == 3:
 		op.AnswerAside(h.conn.Admin().Survey(args[2]))
+	case subcommand == "gateway" && len(args) == 3:
+		h.noteGateway(op, args[2])
 	case subcommand == "sender" && len(args) == 3:
 		h.conn.AcceptSender(op, args[2])
 	case subcommand == "unreached" && len(args) > 2:

@@ -13,6 +13,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/requestid"
+	"lanternfall.example/tallow/internal/proto/survey"
 	"lanternfall.example/tallow/internal/proto/topology"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -58,6 +59,7 @@ type Server struct {
 	takeNames *requestid.Generator
 	// unreachedAt maps a node's ID to the time at which a gateway last reported it as out of reach.
 	unreachedAt sync.Map
+	gateways    survey.Gateways
 
 	moved, unavailable, overloaded, unknown atomic.Uint64
 }

@@ -40,6 +40,8 @@ type Report struct {
 	Data    Data    `cbor:"5,keyasint,omitzero"`
 	// Silent names the nodes that were asked, and whose reports a sum lacks.
 	Silent []string `cbor:"6,keyasint,omitempty"`
+	// Gateways come with Traffic, and are not summed.
+	Gateways []Gateway `cbor:"7,keyasint,omitempty"`
 }
 
 // Data is what a node holds. It counts the keys of the partitions that it serves.

@@ -1,8 +1,11 @@
 package survey
 
-import "time"
+import (
+	"maps"
+	"time"
+)
 
-// Traffic is what a node has counted since it started.
+// Traffic is what a node or gateway has counted since it started.
 type Traffic struct {
 	// Commands has those that were sent, by name.
 	Commands map[string]CommandStats `cbor:"1,keyasint"`
@@ -43,6 +46,15 @@ func (t *Traffic) Add(other Traffic, sign int64) {
 	}
 	t.Reads, t.Writes = addCounts(t.Reads, other.Reads, sign), addCounts(t.Writes, other.Writes, sign)
 	t.Connections += sign * other.Connections
+}
+
+// Minus returns what has been counted since an earlier look, with the present connections.
+func (t Traffic) Minus(earlier Traffic) (change Traffic) {
+	change.Add(t, 1)
+	change.Add(earlier, -1)
+	change.Connections = t.Connections
+	maps.DeleteFunc(change.Commands, func(_ string, stats CommandStats) bool { return stats == CommandStats{} })
+	return change
 }
 
 func addCounts(sums, counts []int64, sign int64) []int64 {

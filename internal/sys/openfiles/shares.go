@@ -81,8 +81,8 @@ func ForGateway(limit int) (Shares, error) {
 	if limit < leastForGateway {
 		return Shares{}, tooSmall("gateway", limit, leastForGateway)
 	}
-	s := Shares{Links: min(limit/4, 8192)}
-	s.Clients = limit - unshared - s.Links
+	s := Shares{Links: min(limit/4, 8192), HTTP: min(limit/64, 64)}
+	s.Clients = limit - unshared - s.Links - s.HTTP
 	return s, nil
 }
 

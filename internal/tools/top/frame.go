@@ -23,6 +23,7 @@ type Frame struct {
 	Verdict string    `json:"verdict"`
 	Rates
 	Nodes    []Node             `json:"nodes"`
+	Gateways []Gateway          `json:"gateways"`
 	Commands []Command          `json:"commands"`
 	HotKeys  []admin.KeyStatus  `json:"hottest_keys"`
 	Slow     []Slow             `json:"slow_commands"`
@@ -30,7 +31,7 @@ type Frame struct {
 	Backlog  admin.Backlog      `json:"backlog"`
 }
 
-// Rates are those of a node, or of all.
+// Rates are those of a gateway, of a node, or of all nodes.
 type Rates struct {
 	Ops         float64 `json:"ops_per_second"`
 	Errors      float64 `json:"errors_per_second"`
@@ -49,6 +50,12 @@ type Waits struct {
 type Node struct {
 	Name  string `json:"name"`
 	State string `json:"state"`
+	Rates
+}
+
+// A Gateway has the Rates of its latest report. Its requests are among those of the nodes too.
+type Gateway struct {
+	Name string `json:"name"`
 	Rates
 }
 
@@ -82,7 +89,7 @@ func newFrame(before, now *sample) *Frame {
 		case last == nil && node.State == stateUp:
 			node.State = "no answer"
 		case first != nil && last != nil && first.Traffic.Since == last.Traffic.Since:
-			change := difference(first.Traffic, last.Traffic)
+			change := last.Traffic.Minus(first.Traffic)
 			node.Rates = ratesOf(change, seconds)
 			total.Add(change, 1)
 		}
@@ -91,6 +98,7 @@ func newFrame(before, now *sample) *Frame {
 	slices.SortStableFunc(f.Nodes, func(a, b Node) int { return cmp.Or(cmp.Compare(b.concern(), a.concern()), cmp.Compare(b.Ops, a.Ops)) })
 	slices.SortStableFunc(f.Moves, func(a, b admin.MoveStatus) int { return cmp.Compare(b.BytesLeft, a.BytesLeft) })
 	f.Rates, f.Commands, f.Slow = ratesOf(total, seconds), commandsOf(total, seconds), slowest(now)
+	f.Gateways = gatewaysOf(now)
 	return f
 }
 
@@ -103,11 +111,26 @@ func (n Node) concern() int {
 	return 0
 }
 
-func difference(first, last survey.Traffic) (change survey.Traffic) {
-	change.Add(last, 1)
-	change.Add(first, -1)
-	change.Connections = last.Connections
-	return change
+// gatewaysOf puts the slowest first.
+func gatewaysOf(now *sample) (gateways []Gateway) {
+	latest := map[string]survey.Gateway{}
+	for _, report := range now.reports {
+		if report == nil {
+			continue
+		}
+		for _, gateway := range report.Gateways {
+			if other, isKnown := latest[gateway.Name]; !isKnown || gateway.Age < other.Age {
+				latest[gateway.Name] = gateway
+			}
+		}
+	}
+	for name, gateway := range latest {
+		gateways = append(gateways, Gateway{name, ratesOf(gateway.Traffic, max(gateway.Span, time.Millisecond).Seconds())})
+	}
+	slices.SortFunc(gateways, func(a, b Gateway) int {
+		return cmp.Or(cmp.Compare(max(b.Reads.P99, b.Writes.P99), max(a.Reads.P99, a.Writes.P99)), cmp.Compare(a.Name, b.Name))
+	})
+	return gateways
 }
 
 func ratesOf(change survey.Traffic, seconds float64) Rates {

@@ -40,9 +40,8 @@ func (f *Frame) text(rows int) string {
 	fmt.Fprintf(&out, "%s  %s\n%s ops/s, %s errors/s, %d connections; reads p50 %s, p99 %s; writes p50 %s, p99 %s\n",
 		f.Time.Format(time.TimeOnly), f.Verdict, rate(f.Ops), rate(f.Errors), f.Connections, span(f.Reads.P50), span(f.Reads.P99), span(f.Writes.P50), span(f.Writes.P99))
 	fmt.Fprintf(&out, "moves: %d under way; %d planned, with %s to copy\n", len(f.Moves), f.Backlog.Partitions, humanize.IBytes(uint64(f.Backlog.Bytes)))
-	table(&out, "NODE\tSTATE\tOPS/S\tERRORS/S\tREAD P99\tWRITE P99\tCONNECTIONS", f.Nodes, rows, func(n Node) []string {
-		return []string{word(n.Name), n.State, rate(n.Ops), rate(n.Errors), span(n.Reads.P99), span(n.Writes.P99), humanize.Comma(n.Connections)}
-	})
+	table(&out, "NODE\tSTATE\t"+ratesHeading, f.Nodes, rows, func(n Node) []string { return append([]string{word(n.Name), n.State}, n.cells()...) })
+	table(&out, "GATEWAY\t"+ratesHeading, f.Gateways, rows, func(g Gateway) []string { return append([]string{word(g.Name)}, g.cells()...) })
 	table(&out, "COMMAND\tCALLS/S\tERRORS/S\tMEAN RUN\tMEAN WAIT", f.Commands, rows, func(c Command) []string {
 		return []string{strings.ToUpper(c.Name), rate(c.Calls), rate(c.Errors), span(c.Run), span(c.Wait)}
 	})
@@ -60,6 +59,12 @@ func (f *Frame) text(rows int) string {
 		return []string{fmt.Sprint("partition ", m.Partition), m.Cause, humanize.IBytes(uint64(m.BytesLeft)), words(m.To)}
 	})
 	return out.String()
+}
+
+const ratesHeading = "OPS/S\tERRORS/S\tREAD P99\tWRITE P99\tCONNECTIONS"
+
+func (r Rates) cells() []string {
+	return []string{rate(r.Ops), rate(r.Errors), span(r.Reads.P99), span(r.Writes.P99), humanize.Comma(r.Connections)}
 }
 
 func table[T any](out *strings.Builder, heading string, items []T, rows int, cells func(T) []string) {

@@ -20,6 +20,7 @@ spec:
   template:
     metadata:
       labels: {{- include "tallow.labels" $part | nindent 8 }}
+      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "9400"}
     spec:
       {{- include "tallow.pod" $part | nindent 6 }}
       {{- include "tallow.placement" $part | nindent 6 }}
@@ -31,6 +32,7 @@ spec:
           args:
             - gateway
             - --listen=0.0.0.0:6379
+            - --http-listen=0.0.0.0:9400
             # Kubernetes updates everything at once. This keeps the old gateways serving until the last node is new.
             - --await-upgrade
             - --seeds={{ include "tallow.addresses" (list . "node") }}
@@ -42,7 +44,8 @@ spec:
             {{- include "tallow.ownEnv" $part | indent 12 }}
           ports:
             - {name: clients, containerPort: 6379}
-          readinessProbe: {tcpSocket: {port: 6379}, periodSeconds: 2}
+            - {name: http, containerPort: 9400}
+          readinessProbe: {httpGet: {path: /readyz, port: 9400}, periodSeconds: 2, timeoutSeconds: 5}
           lifecycle:
             # New connections go on coming until every machine has heard that the pod is leaving.
             preStop: {sleep: {seconds: 5}}
