@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -181,16 +182,29 @@ func (a *admission) reviewLocked() {
 	gate.IsOpen(records, r.Applied())
 	rank := a.rankOfLocked()
 	for _, f := range q.locked.Items() {
+		if first := f.requests.Front(); first.Take != nil { // as its turn will see it. So pipelines of pops take turns
+			first.arrived = max(first.arrived, f.movedAt)
+		}
 		f.place = rank(f)
 	}
-	slices.SortStableFunc(q.locked.Items(), func(f, g *flow) int { return cmp.Compare(f.place, g.place) })
+	slices.SortStableFunc(q.locked.Items(), func(f, g *flow) int {
+		return cmp.Or(cmp.Compare(f.place, g.place), cmp.Compare(f.requests.Front().ticket, g.requests.Front().ticket))
+	})
 	a.gate.isReviewDue = false
+	var heldPop []byte // the commands of the last pop that has had to stay. Thousands of workers may have sent the same
+	isOpen := a.namesOfOpenPops()
 	for range q.locked.Len() {
 		f := q.locked.Pop()
 		if p := f.requests.Front(); r.Serving() && isCommand(p.Call) {
-			visitor := a.waitingVisitor(p, p.Write)
-			if a.yieldsToWaiters(p) || gate.Judge(records, &visitor) == twophase.Hold {
+			if p.Take != nil && bytes.Equal(p.Call.Identity, heldPop) && !isOpen[string(p.Take)] || a.yieldsToWaiters(p) {
 				q.locked.Push(f)
+				continue
+			}
+			visitor := a.waitingVisitor(p, p.Write)
+			if gate.Judge(records, &visitor) == twophase.Hold {
+				if q.locked.Push(f); p.Take != nil && len(p.Call.Watches) == 0 && p.Call.LockedKey == nil {
+					heldPop = p.Call.Identity
+				}
 				continue
 			}
 			if visitor.TakesLock() {

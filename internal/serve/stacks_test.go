@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -146,5 +147,45 @@ func TestPipelinedPopsShareACommitAndTheFateOfThoseBeforeThem(t *testing.T) {
 	gateway.expectChain(t, twophase.MostStacked)
 	if over := p.records.Over(p.records.Locks()[0]); len(over) != twophase.MostStacked-1 {
 		t.Errorf("%d pops depend on the first", len(over))
+	}
+}
+
+func TestDeepPipelinesOfPopsTakeTurnsAndKeepTheStackFull(t *testing.T) {
+	p, gateway, _ := newGateways()
+	const pipelines, depth = 4, 2 * twophase.MostStacked
+	var pops [pipelines][]*call.Request
+	for i := range pops {
+		pops[i] = []*call.Request{gateway.pop("wallet", nil)}
+		for range depth {
+			pops[i] = append(pops[i], gateway.pop("wallet", pops[i][0]))
+		}
+		p.r.host.pass(time.Millisecond)
+	}
+	for range pipelines + 1 {
+		p.run(8*stepTime, func() {})
+		locks := p.records.Locks()
+		if len(locks) != twophase.MostStacked {
+			t.Fatalf("the stack has %d pops", len(locks))
+		}
+		p.deliver(&call.Request{Take: locks[len(locks)-1].Attempt})
+	}
+	for i := range pops {
+		if !pops[i][1].Logged {
+			t.Errorf("pipeline %d has not had its turns", i)
+		}
+	}
+}
+
+func TestExpiredPopStaysInALineThatMoves(t *testing.T) {
+	p := newSuccessor()
+	last, next := p.fillStack(t)
+	for range twophase.MostStacked {
+		p.take()
+	}
+	expired := p.take()
+	expired.Expire()
+	p.expectEnded(t, p.deliver(last), next)
+	if p.r.admission.tick(); len(p.ended) > 0 {
+		t.Errorf("it has ended with outcome %d", expired.Outcome)
 	}
 }

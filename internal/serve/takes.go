@@ -70,6 +70,19 @@ func (a *admission) hasOwnLock(p *pending) bool {
 	return a.replica.host.Machine.Blocks(a.replica.id).LockOfTake(&p.Call.Call) != nil
 }
 
+// namesOfOpenPops stands in for hasOwnLock where many requests wait. It is nil unless some do.
+func (a *admission) namesOfOpenPops() (names map[string]bool) {
+	if a.held.locked.Len() > 1 {
+		names = map[string]bool{}
+		for _, lock := range a.replica.host.Machine.Blocks(a.replica.id).Locks() {
+			if lock.IsTake {
+				names[string(lock.Attempt)] = true
+			}
+		}
+	}
+	return names
+}
+
 // noteTake follows the logging of a provisional take.
 func (a *admission) noteTake(p *pending) {
 	visitor := a.visitor(p, true)
