@@ -135,6 +135,14 @@ func TestHotAndLargeKeysShowInStatusButNotInMetrics(t *testing.T) {
 	if strings.Contains(page, key) {
 		t.Error("the metrics show a key")
 	}
+	gatewayHTTP := testcluster.Address(t)
+	gateway := cluster.AddGateway("--http-listen", gatewayHTTP)
+	gateway.HTTPAddr = gatewayHTTP
+	testcluster.Eventually(t, func() error {
+		gatewayPage, err := fetch(gateway, "/metrics")
+		page += gatewayPage
+		return err
+	})
 	for _, file := range []string{"../../deploy/alerts.yml", "../../docs/operations.md"} {
 		text, err := os.ReadFile(file)
 		if err != nil {
@@ -142,7 +150,7 @@ func TestHotAndLargeKeysShowInStatusButNotInMetrics(t *testing.T) {
 		}
 		for _, name := range regexp.MustCompile(`tallow_\w+`).FindAllString(string(text), -1) {
 			if !strings.Contains(page, "\n"+name) {
-				t.Errorf("%s names %s, which no node exports", file, name)
+				t.Errorf("%s names %s, which no node or gateway exports", file, name)
 			}
 		}
 	}
