@@ -62,13 +62,13 @@ func TestChangeThatWaitedAtAPausedServerDoesNotOutliveItsClient(t *testing.T) {
 		editor := visit(t, server, testPassword)
 		editor.want("PING", "+PONG")
 		freeze(t, server)
-		editor.send("ACL SETUSER guest on >pw\r\nACL SETUSER game >new\r\nACL SETUSER game <old")
+		editor.send("SCRIPT FLUSH\r\nACL SETUSER guest on >pw\r\nACL SETUSER game >new\r\nACL SETUSER game <old")
 		if err := editor.socket.(*net.TCPConn).CloseWrite(); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(pipeline.LateWrite)
 		server.Resume()
-		for range 3 {
+		for range 4 {
 			wantText(t, "a change whose client has left", editor.read(), "-TRYAGAIN")
 		}
 		visit(t, c.Nodes[0], testPassword).want("ACL USERS", `*["default" "game"]`, "AUTH game old", "+OK")

@@ -13,6 +13,8 @@
 | Have the gateway run every script that reads the clock before its first key | Most rate limiters do, and would pay for a block across slots |
 | **Have it run only those whose slot changes with the time** | Chosen. Such a script is rehearsed at three more times, from 1 s back to 4 s ahead. One that names its key after the hour takes the slow way only around the turn |
 
+**Cost.** On a crowded machine, medians were 2.4 ms with a hash tag in the name, 11 ms for a name by the second, and 29 ms for one by the microsecond. Sixteen clients' 1,500 increments all counted.
+
 A node can't run a script across slots, so there it still gets the error, which changes nothing. Valkey's cluster mode refuses such a script too.
 
 **Test.** `TestKeylessScriptNamesItsKeyAfterTheTime`.

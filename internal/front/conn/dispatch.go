@@ -2,6 +2,7 @@ package conn
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -174,7 +175,7 @@ func (c *Conn) runLocal(op *Call, parsed *command.Command, args [][]byte) {
 	case "info":
 		op.Go(false, c.Admin().Info(args))
 	case "acl":
-		c.acl(op, parsed, args)
+		c.runAside(op, parsed, c.Admin().ACL(args))
 	case "client":
 		c.client(op, args)
 	case "slowlog":
@@ -190,24 +191,24 @@ func (c *Conn) runLocal(op *Call, parsed *command.Command, args [][]byte) {
 	}
 }
 
-// acl treats a change of users as a plain write to every partition. So it does not start long after its client has left,
-// when it could undo a later change, and its refusal stops the changes behind it, which could lock a user out.
-func (c *Conn) acl(op *Call, parsed *command.Command, args [][]byte) {
-	if !c.changesUsers(parsed) {
-		op.AnswerAside(c.Admin().ACL(args))
+// runAside treats a change of users or a flush of scripts as a plain write to every partition. So it does not start long after its
+// client has left, when it could undo a later change, and its refusal stops the changes behind it, which could lock a user out.
+func (c *Conn) runAside(op *Call, parsed *command.Command, work func(context.Context) ([]byte, error)) {
+	if !c.changesSettings(parsed) {
+		op.AnswerAside(work)
 		return
 	}
 	c.pipe.Describe(&op.Command, writeTraits(true, false, false), command.Staging{}, nil)
 	if op.TakeTurn() && op.Span(true) {
-		op.Go(true, c.Admin().ACL(args))
+		op.Go(true, work)
 	}
 }
 
 var aclSpec = command.Lookup([]byte("acl"))
 
-// changesUsers leaves out Tallow's own client, whose callers share a connection, and whose hang-up cancels all at once.
-func (c *Conn) changesUsers(parsed *command.Command) bool {
-	return parsed.Spec == aclSpec && !c.Tagged() && users.IsChange(parsed.Args)
+// changesSettings leaves out Tallow's own client, whose callers share a connection, and whose hang-up cancels all at once.
+func (c *Conn) changesSettings(parsed *command.Command) bool {
+	return !c.Tagged() && (parsed.ChangesSettings() || parsed.Spec == aclSpec && users.IsChange(parsed.Args))
 }
 
 // newCall returns a call that is counted under no command.

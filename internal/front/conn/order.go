@@ -79,7 +79,7 @@ func (c *Conn) waitsForEarlier(parsed *command.Command, invalid error) bool {
 	switch {
 	case parsed.Spec.Is(command.RunsBlock) && c.session.Transaction.SpansSlots():
 		hold = pipeline.ForReturns | pipeline.ForStreams
-	case invalid == nil && c.changesUsers(parsed):
+	case invalid == nil && c.changesSettings(parsed):
 		hold = pipeline.ForReturns | pipeline.ForStreams
 	case c.MayPark(parsed) || c.concernsSlowLog(parsed.Spec) || c.handler.MustWait(parsed):
 		hold |= pipeline.ForReturns

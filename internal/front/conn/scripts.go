@@ -81,5 +81,5 @@ func (c *Conn) script(op *Call, parsed *command.Command) {
 		c.handler.Run(op, parsed)
 		return
 	}
-	op.AnswerAside(scripts.Answerer(parsed.Args, op.ReserveAside))
+	c.runAside(op, parsed, scripts.Answerer(parsed.Args, op.ReserveAside))
 }
