@@ -106,6 +106,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [scripts](scripts.md): Each entry carries its script, which every replica runs under the same limits.
 - [script-meter](script-meter.md): A script's work is made to fit its price, since old logs keep the old prices.
 - [blocking-pops](blocking-pops.md): A pop waits at the primary, and is logged right behind the push.
+- [waiter-order](waiter-order.md): The primary runs Valkey's loop on a forecast of the log's end, and pauses where it can't forecast.
 - [provisional-pops](provisional-pops.md): A plain pop locks its key until the owner of the socket commits or withdraws it.
 - [released-replies](released-replies.md): A pop whose reply was never released can be withdrawn by anyone.
 - [pubsub](pubsub.md): A subscription lives at every replica of its slot.

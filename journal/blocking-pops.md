@@ -33,7 +33,7 @@ The first column's p99 was below 0.2 ms at a node and in the Go client. At the g
 - Connections keep the timers, so that no tick of the core has to look through the waiters.
 
 **A wrong guess.** It seemed safe to log a waiter behind any push that names its key. Behind `SET q x` and a failing `RPUSH q`, it got `WRONGTYPE`.
-Now nobody is woken ahead while an unapplied entry may change the key's type. A script that does so to a key it does not declare can still cause that error, which takes nothing.
+Now nobody is woken ahead [unless the key's content is known](waiter-order.md). A script that does so to a key it does not declare can still cause that error, which takes nothing.
 
 **Three more, about keys in several slots.** A later test with contending workers found them.
 

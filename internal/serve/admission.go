@@ -25,6 +25,8 @@ type admission struct {
 	waiters *waiters  // nil unless a request has been parked lately
 	// lastPush is the latest entry of a request that may do more than pop.
 	lastPush clustermap.Seq
+	// lastToFollow is the latest readsFollow of any line.
+	lastToFollow clustermap.Seq
 	// lastWrite is the latest entry of a request that writes.
 	lastWrite clustermap.Seq
 	fences    fences
@@ -54,7 +56,7 @@ type pending struct {
 	stops    int
 	// claim is set once the write has exceeded a grant.
 	claim *replica.Claim
-	// followsPush says that a waiter has been woken for an entry that is not applied yet.
+	// followsPush says that a waiter has been woken, perhaps for an entry that is not applied yet.
 	followsPush bool
 	// wasPutOff says that a provisional pop has failed to join a stack.
 	wasPutOff bool
@@ -98,6 +100,19 @@ func (h *Host) Submit(request *call.Request) {
 	}
 }
 
+// startWaiting starts the waiters and the held requests that can go on. Each of those may free the other.
+func (a *admission) startWaiting() {
+	if a.waiters != nil {
+		a.serveWaiters()
+	}
+	if a.held.Len() == 0 {
+		return
+	}
+	if a.dispatchHeld(); a.waiters != nil {
+		a.serveWaiters()
+	}
+}
+
 // queueAhead returns why a new request must queue behind the held ones, or none if it may be dispatched at once.
 func (a *admission) queueAhead(request *call.Request) obstacle {
 	switch q := &a.held; {
@@ -116,9 +131,6 @@ func (a *admission) dispatch(p pending) obstacle {
 	r, h := a.replica, a.replica.host
 	// A read behind its connection's write goes through the log, to keep their order.
 	logged := p.Write || p.SeesEarlier() && r.inflight.mayHaveWrite(p.Conn)
-	if p.Wait != nil && r.lead != nil {
-		a.pinToStreamEnds(&p)
-	}
 	switch {
 	case p.Abandoned.Load() && !r.isBeingPromised(&p):
 		h.finish(p.Request, call.Unavailable) // its client may already have sent it again
@@ -248,13 +260,19 @@ func (a *admission) logRequest(p pending) {
 		a.noteFenced(&p)
 	}
 	a.noteRerun(&p)
-	a.noteStreamEnds(&p)
-	fed := a.noteLogged(&p)
+	if mayPush(&p) {
+		a.lastPush = p.at.Seq
+	}
+	if a.waiters != nil {
+		a.noteLogged(&p)
+	}
 	r.host.closeCall(p.Request) // by the commit it would have left the cache, and decoding again is quicker
 	r.inflight.writes.Push(p)
 	r.inflight.seen.note(p.Conn, p.at.Seq)
 	r.shedder.noteStart()
-	a.wake(true, fed...)
+	if a.waiters != nil {
+		a.advance(false)
+	}
 }
 
 // startRead runs a read, for one slice at least.
@@ -316,10 +334,15 @@ func (a *admission) start(p pending, logged bool) obstacle {
 	if a.followsPatternRead(&p) {
 		return awaitsEarlier
 	}
-	a.summonGathered(&p)
+	if p.Wait != nil && !p.Write {
+		p.Reply.Lateness = h.latenessOf(p.Wait)
+	} else if p.Wait != nil && a.joinsLine(&p) {
+		return none
+	}
 	if a.yieldsToWaiters(&p) {
 		return lockedKey
 	}
+	logged = logged || a.followsWaiter(&p)
 	switch verdict := a.judgeLocks(&p, logged); {
 	case verdict == twophase.Hold:
 		return lockedKey

@@ -79,7 +79,7 @@ func (r *partition) endEntry(c *runningCall) {
 	mayBeMarker := c.call.Kind == call.Tick || c.call.Kind == call.Settings
 	r.MarkApplied(c.entry.Seq, c.took())
 	if r.admission.waiters != nil {
-		r.admission.wakeTwins(c.call)
+		r.admission.wakeTwins(c)
 	}
 	if c.call.Step != nil {
 		r.admission.wakeAfter(c.call.Step)

@@ -19,7 +19,8 @@
 //	  - Logged (inflight.go). It has been proposed, and waits for its entry to commit. The reply is made as that is applied (apply.go).
 //	  - Running (running.go). The Machine is at work on it. A long call runs in slices, and has its partition to itself meanwhile.
 //	  - Unconfirmed (confirm.go). A read has its reply, and waits for the protocol to show that this node was still the primary.
-//	  - Parked (parking.go). A blocking pop has found nothing, and waits outside the log for a push.
+//	  - Parked (parking.go). A blocking pop has found nothing, and waits outside the log for a push. waking.go has the rule
+//	    by which it is served.
 //
 // # Invariants
 //

@@ -324,8 +324,10 @@ func (a *admission) holdAgain(started []pending) {
 	slices.SortFunc(all, byTicket)
 	for _, p := range all {
 		p.DiscardReply()
+		a.takeBack(p.Request)
 		a.hold(p, noTurn)
 	}
+	a.forgetStocks()
 	a.retryHeld = true
 }
 

@@ -28,8 +28,6 @@ type Host struct {
 
 	tuning Tuning
 	now    time.Duration // monotonic, since the Host was made
-	// resumedAt is when the latest desertingPause ended, or zero.
-	resumedAt time.Duration
 	// knewTimeAt is when the cluster's time was last known, and timeless says that was long ago.
 	knewTimeAt time.Duration
 	timeless   bool
@@ -46,7 +44,6 @@ type Host struct {
 	predictions predictions
 	// waitersOffset is the cluster's time less the Host's.
 	waitersOffset time.Duration
-	streamEnds    streamEnds
 	stats         Stats
 
 	// These spare allocations.
@@ -99,9 +96,6 @@ func (h *Host) partition(id clustermap.PartitionID) *partition {
 
 // SetTime gives the monotonic time since New. Call it before each batch of events.
 func (h *Host) SetTime(now time.Duration) {
-	if h.now != 0 && now-h.now >= desertingPause {
-		h.resumedAt = now
-	}
 	h.now = now
 	h.Host.SetTime(now)
 }

@@ -145,6 +145,9 @@ func (a *admission) noteStep(p *pending) {
 	if visitor.Step.Kind == twophase.Finish {
 		a.gate.isReviewDue = a.held.locked.Len() > 0
 	}
+	if a.waiters != nil {
+		a.forecastStep(p)
+	}
 	a.wakeAfter(visitor.Step)
 }
 

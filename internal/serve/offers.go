@@ -54,9 +54,8 @@ func (a *admission) keepsTake(p pending, lock *twophase.Lock) bool {
 
 // returnToLine holds a fenced call that has left no trace, ahead of what was sent behind it.
 func (a *admission) returnToLine(p pending) {
-	if p.DiscardReply(); p.Wait != nil && p.Wait.Waiter != nil {
-		p.Wait.Waiter.(*waiter).isLogged = false
-	}
+	p.DiscardReply()
+	a.takeBack(p.Request)
 	p.followsPush = false
 	_ = a.replica.host.callOf(p.Request).Decode() // a review needs its keys
 	a.currentGate()

@@ -1,114 +1,190 @@
 package serve
 
 import (
-	"errors"
+	"bytes"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/testing/knownbug"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// In an emptyPrimary's Machine no key exists.
-type emptyPrimary struct{ stockedPrimary }
+// In a stockedPrimary's Machine every key is a long list.
+type stockedPrimary struct{ *lockingPrimary }
 
-func (emptyPrimary) EmptyReply(clustermap.PartitionID, *call.Call, int64) []byte {
-	return []byte("*-1\r\n")
+func (stockedPrimary) ReportChanges(clustermap.PartitionID, func([]byte)) {}
+
+func (stockedPrimary) Stock(clustermap.PartitionID, []byte) call.Stock {
+	return call.Stock{Type: "list", Elements: 100}
 }
-func (emptyPrimary) Stock(clustermap.PartitionID, []byte) call.Stock { return call.Stock{} }
+
+func newSuccessor() stockedPrimary {
+	p := stockedPrimary{newLockingPrimary()}
+	p.r.host.Machine = p
+	p.do("RPUSH q a", p.do("RPUSH q b", nil))
+	p.run(4*stepTime, func() {})
+	p.fixture.SetMarker(p.r.Applied())
+	p.ended = nil
+	return p
+}
+
+// pop sends a command on a connection of its own. Its wait may be nil.
+func (p *lockingPrimary) pop(line string, wait *call.Wait) *call.Request {
+	cmd, _ := command.Parse(bytes.Fields([]byte(line)))
+	p.number++
+	turn := call.Turn{Refusals: new(call.Refusals), Number: p.number, Since: p.number}
+	request := &call.Request{Write: true, Takes: cmd.Takes(), Conn: p.number, Turn: turn, Payload: cmd.AppendPayload(nil), Wait: wait}
+	p.r.host.Submit(request)
+	return request
+}
+
+// A listPrimary's Machine knows only how long each list is. A script pushes one element, and a push of "refused" none.
+type listPrimary struct {
+	stockedPrimary
+	lengths map[string]int
+}
+
+func (p listPrimary) Stock(_ clustermap.PartitionID, key []byte) call.Stock {
+	if length := p.lengths[string(key)]; length > 0 {
+		return call.Stock{Type: "list", Elements: length}
+	}
+	return call.Stock{Type: absent}
+}
+
+func (p listPrimary) EmptyReply(_ clustermap.PartitionID, c *call.Call, _ int64) []byte {
+	if cmd := &c.Commands[0]; p.lengths[string(cmd.Key)] == 0 {
+		return cmd.ReplyIfAbsent()
+	}
+	return nil
+}
+
+func (p listPrimary) Apply(id clustermap.PartitionID, e *call.Entry, c *call.Call, reply *call.Reply, slice *call.Slice) (call.Progress, error) {
+	if c.Step != nil && c.Step.Commit {
+		p.lengths["wallet"]--
+	}
+	for i := 0; c.Step == nil && c.Take == nil && i < len(c.Commands); i++ {
+		switch cmd, key := &c.Commands[i], string(c.Commands[i].Key); {
+		case cmd.Spec.Name == "rpush" && string(cmd.Args[2]) != "refused":
+			p.lengths[key] += len(cmd.Args) - 2
+		case cmd.Spec.Name == "eval":
+			p.lengths[key]++
+		case cmd.Spec.Name == "del":
+			p.lengths[key] = 0
+		case cmd.IsPoll() && p.lengths[key] == 0:
+			reply.WaitsAgain = c.MayWait
+		case cmd.IsPoll():
+			p.lengths[key]--
+		}
+	}
+	return p.stockedPrimary.Apply(id, e, c, reply, slice)
+}
 
 // parkWaiters returns a primary at which some pops wait, the first of them longest.
-func parkWaiters(pops ...string) (p emptyPrimary, waiters []*call.Request) {
-	p = emptyPrimary{newSuccessor()}
+func parkWaiters(pops ...string) (p listPrimary, waiters []*call.Request) {
+	p = listPrimary{newSuccessor(), map[string]int{}}
 	p.r.host.Machine = p
-	p.r.host.pass(gatheringTime)
 	for _, pop := range pops {
 		waiters = append(waiters, p.pop(pop, new(call.Wait)))
 	}
 	return p, waiters
 }
 
-func TestMoveWakesNobodyAheadOfAnEarlierWaiter(t *testing.T) {
-	const move = "BLMOVE q b LEFT RIGHT 0"
-	for name, c := range map[string]struct {
-		pops  []string
-		order []int
-	}{
-		"a later one waits for both keys":      {[]string{move, "BLPOP q 0", "BLPOP q b 0"}, []int{0, 1, 2}},
-		"two moves feed two":                   {[]string{move, move, "BLPOP q b 0", "BLPOP b 0"}, []int{0, 1, 2, 3}},
-		"one that is awake is not fed again":   {[]string{move, "BLPOP q b 0", "BLPOP b 0"}, []int{0, 1, 2}},
-		"unless it takes what is moved":        {[]string{move, "BLPOP b q 0", move, "BLPOP q b 0"}, []int{0, 1}},
-		"which an earlier one would get first": {[]string{"BLPOP b 0", move, "BLPOP b q 0"}, []int{1, 0, 2}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			p, waiters := parkWaiters(c.pops...)
-			want := []*call.Request{p.do("RPUSH q 1 2", nil)}
-			for _, i := range c.order {
-				want = append(want, waiters[i])
+// parkProvisional is parkWaiters for pops of the key wallet without request IDs.
+func parkProvisional(count int) (listPrimary, []*call.Request) {
+	p, waiters := parkWaiters(slices.Repeat([]string{"BLPOP wallet 0"}, count)...)
+	for i, waiter := range waiters {
+		waiter.Take = fmt.Append(nil, "1-waiter", i)
+	}
+	return p, waiters
+}
+
+func TestPushesAndTheWaitersThatTheyFeedShareOneCommit(t *testing.T) {
+	p, w := parkWaiters("BLMOVE q {q}b LEFT RIGHT 0", "BLPOP q 0", "BLPOP q {q}b 0", "BLPOP q 0", "BZPOPMIN z 0")
+	want := []*call.Request{p.do("RPUSH q 1 2", nil), w[0], w[1], w[2], p.do("RPUSH q 3;EXPIRE q 60", nil), w[3], p.do("ZADD z 1 m", nil), w[4]}
+	if logged := p.r.inflight.writes.Items(); !slices.EqualFunc(logged, want, func(l pending, r *call.Request) bool { return l.Request == r }) {
+		t.Errorf("%d requests are in the log, of %d, or in another order", len(logged), len(want))
+	}
+}
+
+func TestOnlyAWaitersKeysWaitForAScriptThatMayFeedIt(t *testing.T) {
+	p, w := parkWaiters("BLPOP q {q}b 0", "BLPOP other 0")
+	script, removal, sibling := p.pop("EVAL return 1 q", nil), p.pop("DEL q", nil), p.pop("DEL {q}b", nil)
+	push, update := p.pop("RPUSH other 1", nil), p.pop("ZINCRBY board 1 m", nil)
+	p.expectEnded(t, script, push, w[1], update, w[0], removal, sibling)
+}
+
+func TestWaiterKeepsItsPlaceIfItsPushFails(t *testing.T) {
+	p, w := parkWaiters("BLPOP q 0", "BLPOP q 0")
+	p.expectEnded(t, p.do("RPUSH q refused", nil))
+	p.expectEnded(t, p.do("RPUSH q job", nil), w[0])
+}
+
+func TestNoWayToRemovePassesWokenWaiters(t *testing.T) {
+	for _, removal := range []string{"DEL wallet", "INCR {wallet}n;DEL wallet", "RPUSH wallet a;LTRIM wallet -1 -1", "LPUSH wallet a", "LPOP wallet", "FLUSHALL"} {
+		p, waiters := parkProvisional(twophase.MostStacked + 2)
+		p.do("RPUSH wallet"+string(bytes.Repeat([]byte(" job"), len(waiters))), nil)
+		var removing *call.Request
+		if removal == "FLUSHALL" {
+			removing = p.pop(removal, nil)
+		} else {
+			removing = p.do(removal, nil)
+		}
+		p.r.host.pass(briefWait)
+		for i, waiter := range waiters {
+			if p.run(4*stepTime, func() {}); !slices.Contains(p.ended, waiter) || slices.Contains(p.ended, removing) {
+				t.Fatalf("%s: waiter %d was not served first", removal, i)
 			}
-			p.expectEnded(t, want...)
-		})
-	}
-}
-
-// holdBehindALock has a push feed a provisional pop, and then a move and another such pop, which wait for its verdict. The last waiter sleeps on.
-func holdBehindALock() (p emptyPrimary, push *call.Request, waiters []*call.Request) {
-	p, waiters = parkWaiters("BLPOP wallet 0", "BLMOVE wallet b LEFT RIGHT 0", "BLPOP wallet 0", "BLPOP wallet b 0")
-	waiters[0].Take, waiters[2].Take = []byte("1-first"), []byte("1-second")
-	return p, p.do("RPUSH wallet 1 2 3", nil), waiters
-}
-
-func TestMoveThatWasHeldWakesNobodyAheadOfAnEarlierWaiter(t *testing.T) {
-	p, push, waiters := holdBehindALock()
-	p.expectEnded(t, push, waiters[0])
-	p.expectEnded(t, p.deliver(waiters[0]), waiters[1], waiters[2])
-	p.expectEnded(t, p.deliver(waiters[2]), waiters[3])
-}
-
-func TestWaiterJoinsNoStackAheadOfAnEarlierMove(t *testing.T) {
-	p, _, waiters := holdBehindALock()
-	p.r.host.pass(briefWait)
-	p.r.admission.retry()
-	if p.r.admission.dispatchHeld(); waiters[2].Logged && !waiters[1].Logged {
-		t.Error("the later waiter gets the earlier element")
-	}
-}
-
-// passesWaiter reports whether a DEL is logged ahead of a waiter, while some writes that end in a push are still in the log.
-func passesWaiter(t *testing.T, blocks ...string) bool {
-	t.Helper()
-	p, waiters := parkWaiters("BLPOP q 0")
-	for _, block := range blocks {
-		p.do(block, nil)
-	}
-	if removal := p.do("DEL q", nil); !removal.Logged || waiters[0].Wait.Waiter == nil {
-		t.Fatal("the waiter was not parked, or the DEL has not been logged")
-	}
-	return !waiters[0].Logged
-}
-
-func TestWaiterFollowsAPushBehindAWriteThatCreatesNothing(t *testing.T) {
-	for _, write := range []string{"EXPIRE q 60", "PERSIST q", "LTRIM q 0 99", "LREM q 0 job", "DEL q", "RENAME q other", "LMOVE q other LEFT LEFT"} {
-		if passesWaiter(t, write, "RPUSH q job") {
-			t.Errorf("behind %s, a pushed job is deleted before its waiter has run", write)
+			p.deliver(waiter)
+		}
+		if p.run(8*stepTime, func() {}); !slices.Contains(p.ended, removing) {
+			t.Errorf("%s: it has not run after the waiters", removal)
 		}
 	}
 }
 
-func TestExpiryInABlockHidesNeitherAPushNorAnotherType(t *testing.T) {
-	if passesWaiter(t, "RPUSH q job;EXPIRE q 60") {
-		t.Error("a pushed job is deleted before its waiter has run")
-	}
-	if !passesWaiter(t, "SET q text;EXPIRE q 60", "RPUSH q refused") {
-		t.Error("the waiter is logged while its key is a string")
+func TestPushesToTheFarEndDoNotEachWaitForAVerdict(t *testing.T) {
+	p, waiters := parkProvisional(3)
+	first, second := p.do("RPUSH wallet a", nil), p.do("RPUSH wallet b", nil)
+	if p.r.admission.startWaiting(); !first.Logged || !second.Logged || !waiters[1].Logged || waiters[2].Logged {
+		t.Error("two pushes and two waiters should be in the log")
 	}
 }
 
-// The script might have stored another type, for which a waiter in the log would get an error.
-func TestOpenBugPushBehindAScriptIsDeletedBeforeItsWaiterRuns(t *testing.T) {
-	var symptom error
-	if passesWaiter(t, "EVAL return 1 q", "RPUSH q job") {
-		symptom = errors.New("the DEL was logged right behind the push")
+func TestMoveThatWaitsForAVerdictIsPassedByNobody(t *testing.T) {
+	p, w := parkWaiters("BLPOP wallet 0", "BLMOVE wallet b LEFT RIGHT 0", "BLPOP wallet 0")
+	w[0].Take, w[2].Take = []byte("1-first"), []byte("1-second")
+	p.expectEnded(t, p.do("RPUSH wallet 1 2 3", nil), w[0])
+	p.r.host.pass(briefWait)
+	p.expectEnded(t, p.deliver(w[0]), w[1], w[2])
+}
+
+// The block might need this very step to end, and free its lock.
+func TestStepDoesNotWaitForAWaiterThatWaitsForABlock(t *testing.T) {
+	p, w := parkWaiters("BLPOP q wallet 0")
+	p.expectEnded(t, p.lockWallet("block", 1))
+	p.expectEnded(t, p.do("RPUSH q 1", nil))
+	step := twophase.Step{Kind: twophase.Decide, Attempt: []byte("1-other"), Wait: true}
+	p.expectEnded(t, p.send(step.AppendPayload(nil, blockOf("LLEN q")), true, nil))
+	p.expectEnded(t, p.unlock("block"), w[0])
+}
+
+func TestWaitersThatReturnStandByWhenTheyBegan(t *testing.T) {
+	for _, waits := range [][2]*call.Wait{{{Age: time.Second}, {Age: time.Minute}}, {{Since: 2}, {Since: 1}}} {
+		p, _ := parkWaiters()
+		young, old := p.pop("BLPOP q 0", waits[0]), p.pop("BLPOP q 0", waits[1])
+		p.expectEnded(t, p.do("RPUSH q 1 2", nil), old, young)
 	}
-	knownbug.Expect(t, "M37", symptom)
+}
+
+func TestElementIsOfferedAgainIfItsPeekerNeverComes(t *testing.T) {
+	p, _ := parkWaiters()
+	peeker, waiter := p.pop("BLPOP q 0", &call.Wait{Mode: call.WaitToPeek}), p.pop("BLPOP q 0", new(call.Wait))
+	p.expectEnded(t, peeker, p.do("RPUSH q 1", nil))
+	p.r.host.pass(peekerPatience)
+	p.r.admission.tickWaiters()
+	p.expectEnded(t, waiter)
 }

@@ -1,8 +1,6 @@
 package serve
 
 import (
-	"time"
-
 	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -43,9 +41,6 @@ type partition struct {
 
 // leader is what a partition keeps for one epoch in which its replica leads.
 type leader struct {
-	// servesSince is when it first took requests, or zero until then. It starts anew if it hasDismissed its waiters for want of backups.
-	servesSince  time.Duration
-	hasDismissed bool
 	// restartedAt is where the log ended when a write last exceeded the disk grant.
 	restartedAt clustermap.Seq
 	pace        backupPace
@@ -88,16 +83,8 @@ func (r *partition) step() {
 	if len(r.inflight.offers) > 0 {
 		r.reviewOffers()
 	}
-	if r.admission.waiters != nil {
-		r.admission.serveWaiters()
-	}
-	if r.admission.held.Len() > 0 {
-		r.admission.dispatchHeld()
-	}
+	r.admission.startWaiting()
 	r.admission.reviewRerun()
-	if l := r.lead; l != nil && l.servesSince == 0 && r.Serving() && r.HasWorkingQuorum() {
-		l.servesSince = r.host.now
-	}
 	r.Replicate()
 }
 
@@ -105,6 +92,7 @@ func (r *partition) step() {
 func (r *partition) Changed() {
 	if r.lead == nil && r.Leads() {
 		r.lead = &leader{heat: lockHeat{since: r.host.now, end: r.Marker() - 1}}
+		r.admission.forgetStocks()
 	}
 	r.admission.retry()
 }

@@ -67,6 +67,8 @@ type Machine interface {
 	Read(p clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply, slice *call.Slice) call.Progress
 	// EmptyReply returns the reply of a prepared call if that is a pop which would find nothing, and else nil.
 	EmptyReply(p clustermap.PartitionID, c *call.Call, now int64) []byte
+	// MayWait reports whether a prepared blocking pop would wait if its keys were empty: its arguments are sound, and its request ID is unused.
+	MayWait(p clustermap.PartitionID, c *call.Call, now int64) bool
 	// Stock returns what a key holds. It is not asked during an unfinished call.
 	Stock(p clustermap.PartitionID, key []byte) call.Stock
 	// Unread counts what a stream has after a cursor, as far as some number. If in doubt it returns that number.

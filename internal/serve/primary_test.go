@@ -42,7 +42,7 @@ func newTestPrimary() *testPrimary {
 	return p
 }
 
-// pass lets time go by, which the Host does not take for a pause of its process.
+// pass lets time go by.
 func (h *Host) pass(length time.Duration) {
 	h.now += length
 	h.Host.SetTime(h.now)
@@ -99,7 +99,7 @@ func (p *testPrimary) run(length time.Duration, arrive func()) {
 			p.backup.HearReleases(true)
 		}
 		r.reviewOffers()
-		r.admission.dispatchHeld()
+		r.admission.startWaiting()
 		if h.now%(12*stepTime) == 0 {
 			r.admission.tick()
 			r.window.tickPace()
@@ -129,5 +129,7 @@ func (p *testPrimary) tally() (served, refused int) {
 }
 
 func (*testPrimary) EmptyReply(clustermap.PartitionID, *call.Call, int64) []byte { return nil }
+
+func (*testPrimary) MayWait(clustermap.PartitionID, *call.Call, int64) bool { return true }
 
 func (*testPrimary) Blocks(clustermap.PartitionID) *twophase.Records { return nil }

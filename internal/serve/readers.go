@@ -1,120 +1,137 @@
 package serve
 
 import (
+	"slices"
+
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// Readers of a stream wait in its line as pops do. An entry is for each plain reader, and for one member of each group.
+// This file serves the waiters of streams. An entry is for one member of each consumer group, which is woken as a pop is. It is
+// also for every plain reader. Those take nothing and need no entry in the log, so they run as soon as it has been applied.
 
-// largestAppetite is the most entries that a reader is expected to take. It bounds the counting of those.
-const largestAppetite = 256
+// mostUnread bounds the counting of a stream's entries. If a reader takes more, the next one finds nothing and waits again.
+const mostUnread = 256
 
-// A cursor is where a waiter is in one of its streams.
-type cursor struct {
-	call.Cursor
-	line *line
-}
-
-func (w *waiter) addCursor(l *line, cmd *command.Command, key int) {
-	read := cmd.StreamRead()
-	name := cmd.StreamIDs()[key]
-	if read.InGroup {
-		name = read.Group
+func cursorOf(cmd *command.Command, key int) call.Cursor {
+	if read := cmd.StreamRead(); read.InGroup {
+		return call.Cursor{InGroup: true, Name: string(read.Group)}
 	}
-	w.cursors = append(w.cursors, cursor{call.Cursor{InGroup: read.InGroup, Name: string(name)}, l})
-	w.appetite = min(read.Count, largestAppetite)
-	l.readers++
+	return call.Cursor{Name: string(cmd.StreamIDs()[key])}
 }
 
-// cursors yields the line's readers, the longest waiting first.
-func (l *line) cursors(yield func(*waiter, call.Cursor) bool) {
-	for _, w := range l.waiters {
-		for _, c := range w.cursors {
-			if c.line == l && !yield(w, c.Cursor) {
-				return
-			}
-		}
+// latenessOf says how long ago a read began, so that a $ in it can stand for its stream's end at that time.
+func (h *Host) latenessOf(wait *call.Wait) call.Lateness {
+	age, now := h.now.Milliseconds()-wait.Began.Milliseconds(), h.Now()
+	if age <= 0 || age >= now {
+		return call.Lateness{}
 	}
+	return call.Lateness{Began: now - age, Now: now}
 }
 
-// shareOut appends the sleeping readers for whom there are entries. unread is asked once about each cursor.
-// If awakeFirst is set, the readers that are awake will get their entries before the others.
-func (l *line) shareOut(chosen []*waiter, awakeFirst bool, unread func(call.Cursor) int) []*waiter {
+func (w *waiter) readsStreams() bool { return w.cursors != nil }
+
+func (w *waiter) cursorIn(l *line) call.Cursor { return w.cursors[slices.Index(w.sources, l)] }
+
+// unreadIn returns a function that counts the entries after a cursor. A reader that would get an error has some.
+func (a *admission) unreadIn(l *line) func(call.Cursor) int {
+	r := a.replica
+	return func(cursor call.Cursor) int { return r.host.Machine.Unread(r.id, []byte(l.key), cursor, mostUnread) }
+}
+
+// shareOut returns those of a line's waiters for whom there are entries. unread is asked once about each cursor.
+func (l *line) shareOut(waiting []*waiter, unread func(call.Cursor) int) (chosen []*waiter) {
 	shares := map[call.Cursor]*int{}
 	var latest call.Cursor
 	var left *int
-	for w, cursor := range l.cursors {
-		if left == nil || cursor != latest { // neighbours mostly share one
+	for _, w := range waiting {
+		if !w.readsStreams() {
+			continue
+		}
+		if cursor := w.cursorIn(l); left == nil || cursor != latest { // neighbours mostly share one
 			if latest, left = cursor, shares[cursor]; left == nil {
 				left = new(unread(cursor))
 				shares[cursor] = left
 			}
 		}
-		if *left <= 0 || w.awake && !awakeFirst {
+		if *left <= 0 {
 			continue
 		}
-		if !w.awake {
-			chosen = append(chosen, w)
-		}
-		if cursor.InGroup {
-			*left -= w.appetite
+		if chosen = append(chosen, w); latest.InGroup {
+			*left -= min(w.pop.Count, mostUnread)
 		}
 	}
 	return chosen
 }
 
-// readersToWake returns those that would get entries or an error.
-func (a *admission) readersToWake(l *line) []*waiter {
-	if l.readers == 0 {
-		return nil
+// wakeGroups wakes the first members of each group, and reports whether there were any.
+func (a *admission) wakeGroups(l *line, unread func(call.Cursor) int) bool {
+	chosen := l.shareOut(l.sleepers, unread)
+	for _, w := range chosen {
+		a.wakeMember(w, l)
 	}
-	r, key := a.replica, []byte(l.key)
-	return l.shareOut(nil, true, func(cursor call.Cursor) int { return r.host.Machine.Unread(r.id, key, cursor, largestAppetite) })
+	return len(chosen) > 0
 }
 
-// fedByEntry appends a member of each group if a command adds an entry, to be logged right behind that.
-// Plain readers need no entry in the log, so they are woken once it has been applied.
-func (l *line) fedByEntry(fed []*waiter, cmd *command.Command) []*waiter {
-	if !cmd.Spec.Is(command.AddsEntry) || l.awake == len(l.waiters) {
-		return fed
+func (a *admission) wakeMember(w *waiter, from *line) {
+	if a.wake(w, from); w.peeks() {
+		a.promise(from)
 	}
-	return l.shareOut(fed, false, func(cursor call.Cursor) int {
-		if cursor.InGroup {
-			return 1
+}
+
+// serveGroups is serveLine for the members of groups. It pauses until those that it wakes have run, and then looks again.
+func (a *admission) serveGroups(l *line) (isDone bool) {
+	return len(l.promises) > 0 || a.isIdle(l) && !a.wakeGroups(l, a.unreadIn(l))
+}
+
+// wakeIfUnread is wakeIfFed for a new member of a group. A stream has nothing for it if another member is asleep there.
+func (a *admission) wakeIfUnread(w *waiter) (isDecided bool) {
+	for i, l := range w.sources {
+		isFellow := func(other *waiter) bool { return other.readsStreams() && other.cursorIn(l) == w.cursors[i] }
+		switch {
+		case slices.ContainsFunc(l.sleepers, isFellow):
+		case !a.isIdle(l):
+			return false
+		case a.unreadIn(l)(w.cursors[i]) > 0:
+			a.wakeMember(w, l)
+			return true
 		}
-		return 0
-	})
+	}
+	return true
+}
+
+func (ws *waiters) markUnread(l *line) {
+	if !l.isUnread && len(l.readers) > 0 {
+		l.isUnread, ws.unread = true, append(ws.unread, l)
+	}
 }
 
 // serveReaders runs the plain readers for whom the last entry has added something, since the next may remove that.
 // It reports false if the replica's time has ended first.
-func (a *admission) serveReaders() (done bool) {
-	r := a.replica
-	if !a.hasReaders() || !r.Serving() {
-		return true
-	}
-	for _, l := range a.waiters.due {
-		for _, w := range a.readersToWake(l) {
-			if w.Write {
-				continue
-			}
+func (a *admission) serveReaders() (isDone bool) {
+	r, ws := a.replica, a.waiters
+	for ws != nil && len(ws.unread) > 0 && r.Serving() && r.running == nil {
+		l := ws.unread[0]
+		for _, w := range l.shareOut(l.readers, a.unreadIn(l)) {
 			if r.running != nil || !r.share.hasTime() {
 				return false
 			}
-			a.wake(false, w)
+			ws.move(w, running)
+			a.startWaiter(w)
+		}
+		l.isUnread, ws.unread = false, ws.unread[1:]
+		if r.running != nil {
+			return false
 		}
 	}
-	return r.running == nil
+	return true
 }
-
-func (a *admission) hasReaders() bool { return a.waiters != nil && a.waiters.readers > 0 }
 
 // feedsReaders reports whether readers wait for the first key of a call. They must get a turn between its entries.
 func (a *admission) feedsReaders(c *call.Call) bool {
-	if !a.hasReaders() || !isCommand(c) || len(c.Commands) == 0 {
+	if a.waiters == nil || a.waiters.readers == 0 || !isCommand(c) || len(c.Commands) == 0 {
 		return false
 	}
 	l := a.waiters.lines[string(c.Commands[0].Key)]
-	return l != nil && l.readers > 0
+	return l != nil && len(l.readers) > 0
 }

@@ -113,14 +113,14 @@ func (a *admission) rankOfLocked() func(*flow) int64 {
 }
 
 // placeInLine orders the requests for a key that provisional pops keep busy. They go in the order in which they came.
-// But a call that needs no verdict goes ahead, unless it owes waiters their turn. It does so at once if it removes nothing,
+// But a call that needs no verdict goes ahead. It does so at once if it removes nothing,
 // or if it is a step, whose block may be keeping other slots locked. Prepares alternate with the pops, which they would starve.
 func (a *admission) placeInLine(p *pending) int64 {
 	const firstOfPrepares = math.MinInt64 / 2
 	switch {
 	case p.Write && p.Wait != nil:
 		return int64(p.Wait.Began)
-	case p.Take != nil, !isCommand(p.Call), a.owesWaiters(p):
+	case p.Take != nil, !isCommand(p.Call):
 	case p.Call.Step != nil && p.Call.Step.Kind == twophase.Prepare:
 		if a.gate.lastPrepare < a.gate.lastTake {
 			return firstOfPrepares + (&twophase.Visitor{Step: p.Call.Step}).Rank()

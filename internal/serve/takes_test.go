@@ -111,61 +111,6 @@ func TestBlocksPassALineOfTakesOnlyOneAtATime(t *testing.T) {
 	p.expectEnded(t, p.deliver(second), other)
 }
 
-func TestWriteLeavesWokenWaitersTheirElements(t *testing.T) {
-	p := newSuccessor()
-	waiter := p.pop("BLPOP wallet 0", new(call.Wait))
-	waiter.Take = []byte("1-waiter")
-	later := p.pop("BLPOP wallet 0", new(call.Wait))
-	later.Take = []byte("1-later")
-	p.r.host.pass(gatheringTime)
-	p.r.admission.tickWaiters()
-	take, write := p.take(), p.pop("DEL wallet", nil)
-	p.expectEnded(t, waiter)
-	p.r.host.pass(briefWait)
-	p.expectEnded(t, p.deliver(waiter), later)
-	p.expectEnded(t, p.deliver(later), take)
-	p.expectEnded(t, p.deliver(take), write)
-}
-
-func TestNoWayToRemovePassesWokenWaiters(t *testing.T) {
-	inBlock := func(first, second string) func(stockedPrimary) *call.Request {
-		return func(p stockedPrimary) *call.Request {
-			block := blockOf(first)
-			cmd, _ := command.Parse(bytes.Fields([]byte(second)))
-			_ = block.Add(cmd)
-			return p.send(block.AppendPayload(nil), true, nil)
-		}
-	}
-	for name, remove := range map[string]func(stockedPrimary) *call.Request{
-		"block that counts": inBlock("INCR {wallet}n", "DEL wallet"),
-		"capped push":       inBlock("RPUSH wallet a", "LTRIM wallet -1 -1"),
-		"behind a push":     func(p stockedPrimary) *call.Request { return p.do("LTRIM wallet -1 -1", p.do("RPUSH wallet a", nil)) },
-		"behind a read":     func(p stockedPrimary) *call.Request { return p.do("DEL wallet", p.do("LLEN wallet", nil)) },
-		"trimming add":      func(p stockedPrimary) *call.Request { return p.do("XADD wallet MAXLEN 1 * f v", nil) },
-		"flush":             func(p stockedPrimary) *call.Request { return p.pop("FLUSHALL", nil) },
-	} {
-		p := newSuccessor()
-		var line []*call.Request
-		for i := range 3 {
-			line = append(line, p.pop("BLPOP wallet 0", new(call.Wait)))
-			line[i].Take = fmt.Append(nil, "1-waiter", i)
-		}
-		p.r.host.pass(gatheringTime)
-		p.r.admission.tickWaiters()
-		removal := remove(p)
-		for i, waiter := range line {
-			if p.run(4*stepTime, func() {}); !slices.Contains(p.ended, waiter) || slices.Contains(p.ended, removal) {
-				t.Errorf("%s: waiter %d was not served first", name, i)
-			}
-			p.r.host.pass(briefWait)
-			p.deliver(waiter)
-		}
-		if p.run(8*stepTime, func() {}); !slices.Contains(p.ended, removal) {
-			t.Errorf("%s: it has not run after the waiters", name)
-		}
-	}
-}
-
 // Its block has other slots locked meanwhile.
 func TestDecisionWaitsForOnlyOneStack(t *testing.T) {
 	p := newSuccessor()

@@ -177,7 +177,7 @@ func (r *partition) isWanted(lock *twophase.Lock) bool {
 
 // waitsFor reports whether a lock has a key of some held request.
 func (a *admission) waitsFor(lock *twophase.Lock) bool {
-	return slices.ContainsFunc(a.held.locked.Items(), func(f *flow) bool {
+	return a.waiters != nil && a.waiters.awaitsVerdict(lock) || slices.ContainsFunc(a.held.locked.Items(), func(f *flow) bool {
 		c, hasKeys := f.requests.Front().Call, false
 		if !isCommand(c) {
 			return true

@@ -2,280 +2,309 @@ package serve
 
 import (
 	"cmp"
-	"iter"
-	"maps"
 	"slices"
 	"time"
 
-	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// This file lists the blocking pops that wait at a primary. parking.go decides when they run.
+// This file lists the blocked commands of a primary. parking.go adds and removes them, and waking.go has the rule by
+// which they are served.
 
-// A waiter is a request that has found its keys empty. It keeps its place in their lines until it is finished.
+// A waiter is a request whose blocking command has found nothing.
 type waiter struct {
 	*call.Request
 	admission *admission
-	// since and ticket order a line.
-	since  time.Duration
-	ticket uint64
+	state     waiterState
+	// since and ticket give its place in a line, and turn its place among the woken.
+	since        time.Duration
+	ticket, turn uint64
+	requestID    string
 
-	lines      []*line
-	sourceType string
-	requestID  string
-	// A reader of streams has a cursor for each of its keys, and takes up to appetite entries from each.
-	cursors  []cursor
-	appetite int
-	// awake says that it is held or under way, like any other request.
-	awake bool
-	// isLogged says that it has gone into the log since it was woken.
-	isLogged bool
-	// wokenFor is the index of the line whose element it was allotted.
-	wokenFor int
-	// isGathered says that it is among the gathered, and isSummoned that it has left them.
-	isGathered, isSummoned bool
+	// lines has one for each key that the command names. The sources are the first of them.
+	lines, sources []*line
+	pop            command.Pop
+	// from is the source that it has been woken for.
+	from *line
+	// cursors has one for each source, if it reads streams.
+	cursors []call.Cursor
 }
+
+type waiterState uint8
+
+const (
+	arriving waiterState = iota // it goes to sleep, or is woken, once its keys' earlier waiters have been served
+	asleep
+	woken   // it waits for those that were woken before it to be logged
+	started // it is held like any other request
+	running // it is in the log, or is a read
+)
 
 func bySeniority(a, b *waiter) int {
 	return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.ticket, b.ticket))
 }
 
+// peeks reports whether it only wants to be told of an element, which its client will then come to pop.
 func (w *waiter) peeks() bool { return w.Wait.Mode == call.WaitToPeek }
 
-func (w *waiter) setAwake(awake bool) {
-	if awake == w.awake {
-		return
-	}
-	change := -1
-	w.isLogged = false
-	if w.awake = awake; awake {
-		change = 1
-	} else {
-		w.wokenFor = 0
-	}
-	for _, l := range w.lines {
-		l.awake += change
-	}
-}
-
-// A line is the waiters for one key, the longest waiting first.
+// A line is what a primary knows of one key that waiters name, or have lately named.
 type line struct {
 	key     string
-	waiters []*waiter
-	awake   int
-	readers int // of streams
-	// promised counts the peeking waiters that have been told of a push which is still in the log.
-	promised int
-	// unsureUntil is the latest entry that may give the key another type, for which a woken waiter would get an error.
-	// Until it is applied, none is woken ahead.
-	unsureUntil clustermap.Seq
-	isDue       bool
-	// offer is what the key has, or is about to have, for waiters that are asleep. It lasts until allot.
-	offer call.Stock
+	cluster *keyCluster
+	// sleepers would take from the key, and readers would only read it. Each has the longest waiting first.
+	sleepers, readers []*waiter
+	// members counts the sleepers that are members of consumer groups.
+	members int
+	// users counts the waiters that name it, awake counts those that have been woken, and unlogged those of them that are not in the log.
+	users, awake, unlogged int
+
+	// stock is what the key will hold once the log and the woken waiters have run, if isExact is set. Otherwise the key will be
+	// absent or of that Type, which is empty if it could be any.
+	stock   call.Stock
+	isExact bool
+	// isSeenEmpty says that a waiter has found nothing there since it last changed. That stands in for a key which is not in memory.
+	isSeenEmpty bool
+	// lastWrite is the latest entry that may change it, and changedAt orders the keys that this entry has changed.
+	lastWrite clustermap.Seq
+	changedAt uint64
+	// readsFollow is an entry that a read must not pass, since the push that it follows from may have been answered.
+	readsFollow clustermap.Seq
+	// promises has the times at which peekers were told of elements that nobody has popped yet.
+	promises []time.Duration
+	// isWanted says that a request is held until the unlogged waiters are in the log.
+	isWanted bool
+
+	// These say whether it is in keyCluster.ready, waiters.unchecked and waiters.unread.
+	isReady, isUnchecked, isUnread bool
 }
 
-// waiters are those of one replica.
+// A keyCluster is a set of keys that waiters join together, by naming several. Serving one of them can change any other.
+type keyCluster struct {
+	mergedInto *keyCluster
+	// awaited is an entry that may feed its sleepers in a way that only running it will show, or zero.
+	awaited clustermap.Seq
+	// ready has the keys that may have something for their sleepers, in the order in which they got it.
+	ready    []*line
+	arrivals []*waiter
+	// woken has the waiters that must be logged next, in this order.
+	woken           []*waiter
+	isActive, isDue bool
+}
+
+func (l *line) keyCluster() *keyCluster {
+	for l.cluster.mergedInto != nil {
+		l.cluster = l.cluster.mergedInto
+	}
+	return l.cluster
+}
+
+// isSettled reports whether it is known who gets what, for all that has been logged.
+func (k *keyCluster) isSettled() bool { return k.awaited == 0 && len(k.ready)+len(k.arrivals) == 0 }
+
+// waiters are those of one partition.
 type waiters struct {
-	lines   map[string]*line
-	readers int // of all lines
+	all   map[*waiter]struct{}
+	lines map[string]*line
 	// byID has those with a request ID. Another attempt of the same request may store their reply.
 	byID map[string][]*waiter
-	// The next step looks at the lines that are due, and wakes the waiters that are ready.
-	due   []*line
-	ready []*waiter
-	// gathered have been parked whatever their keys hold, and are served at gatheredUntil.
-	gathered      []*waiter
-	gatheredUntil time.Duration
-	// rechecks has the keys of which a peeking waiter has been told. It may never come to pop.
-	rechecks fifo.Queue[recheck]
+	// active has the clusters that are not settled, or have woken waiters. Those that have changed since they last advanced are also due.
+	active, due []*keyCluster
+	// unchecked has the lines whose stock is to be compared with the data, once nothing is under way there.
+	unchecked []*line
+	// unread has the lines that have changed since their readers last looked.
+	unread []*line
+	// readers counts the waiters that only read.
+	readers int
+	// promised has the lines with promises.
+	promised map[*line]struct{}
+	// hasYielded says that some request is held for waiters.
+	hasYielded bool
+	// isAdvancing keeps a waiter that is logged from starting the next one by recursion.
+	isAdvancing bool
 }
 
-type recheck struct {
-	key string
-	at  time.Duration
+// lineOf returns a key's line. A new one knows nothing until the log has been applied as far as it goes now.
+func (a *admission) lineOf(key []byte) *line {
+	l := a.waiters.lines[string(key)]
+	if l == nil {
+		l = &line{key: string(key), cluster: new(keyCluster), lastWrite: a.replica.End().Seq}
+		a.waiters.lines[l.key] = l
+	}
+	return l
 }
 
-func (ws *waiters) add(w *waiter, cmd *command.Command) {
-	for i := range cmd.SourceCount() {
-		l := ws.lines[string(cmd.KeyAt(i))]
-		if l == nil {
-			l = &line{key: string(cmd.KeyAt(i))}
-			ws.lines[l.key] = l
-		}
-		if at, isRepeat := slices.BinarySearchFunc(l.waiters, w, bySeniority); !isRepeat {
-			l.waiters, w.lines = slices.Insert(l.waiters, at, w), append(w.lines, l)
+func (a *admission) addWaiter(request *call.Request) *waiter {
+	r, h := a.replica, a.replica.host
+	if a.waiters == nil {
+		a.waiters = &waiters{all: map[*waiter]struct{}{}, lines: map[string]*line{}, byID: map[string][]*waiter{}, promised: map[*line]struct{}{}}
+		h.Machine.ReportChanges(r.id, a.noteChange)
+	}
+	ws, c := a.waiters, h.callOf(request)
+	_ = c.Decode() // it has been decoded before
+	cmd := &c.Commands[0]
+	w := &waiter{Request: request, admission: a, since: request.Wait.Began, ticket: h.NextTicket(), requestID: string(c.RequestID), pop: cmd.Pop()}
+	for i := range cmd.KeyCount() {
+		l := a.lineOf(cmd.KeyAt(i))
+		l.users++
+		if w.lines = append(w.lines, l); request.Write {
+			ws.merge(w.lines[0].keyCluster(), l.keyCluster())
 		}
 		if cmd.Spec.Is(command.ReadsStreams) {
-			w.addCursor(l, cmd, i)
-			ws.readers++
+			w.cursors = append(w.cursors, cursorOf(cmd, i))
 		}
+	}
+	w.sources, ws.all[w] = w.lines[:cmd.SourceCount()], struct{}{}
+	if !w.Write {
+		ws.readers++
 	}
 	if w.requestID != "" {
 		ws.byID[w.requestID] = append(ws.byID[w.requestID], w)
 	}
+	unorder(request, w.ticket)
+	request.Wait.Waiter, request.Waited = w, 0
+	return w
 }
 
 func (ws *waiters) remove(w *waiter) {
-	w.setAwake(false)
-	for _, c := range w.cursors {
-		c.line.readers--
-		ws.readers--
-	}
+	ws.leave(w)
 	for _, l := range w.lines {
-		if at, _ := slices.BinarySearchFunc(l.waiters, w, bySeniority); at == 0 {
-			l.waiters[0], l.waiters = nil, l.waiters[1:]
-		} else {
-			l.waiters = slices.Delete(l.waiters, at, at+1)
-		}
-		if len(l.waiters) == 0 {
-			delete(ws.lines, l.key)
-		}
+		l.users--
 	}
-	if twins := slices.DeleteFunc(ws.byID[w.requestID], func(twin *waiter) bool { return twin == w }); len(twins) > 0 {
+	if twins := without(ws.byID[w.requestID], w); len(twins) > 0 {
 		ws.byID[w.requestID] = twins
 	} else {
 		delete(ws.byID, w.requestID)
 	}
-	w.Wait.Waiter, w.Request, w.lines = nil, nil, nil
+	if delete(ws.all, w); !w.Write {
+		ws.readers--
+	}
+	w.Wait.Waiter, w.Request = nil, nil
 }
 
-// noteChange is called in the middle of an entry, which may yet be taken back.
-func (ws *waiters) noteChange(key []byte) {
-	if key != nil {
-		ws.markDue(ws.lines[string(key)])
+func (ws *waiters) merge(k, other *keyCluster) {
+	if k == other {
 		return
 	}
-	for _, w := range ws.asleep() {
-		ws.markDue(w.lines...)
+	k.awaited, k.ready = max(k.awaited, other.awaited), append(k.ready, other.ready...)
+	k.arrivals, k.woken = append(k.arrivals, other.arrivals...), append(k.woken, other.woken...)
+	if other.isActive {
+		ws.activate(k)
+	}
+	*other = keyCluster{mergedInto: k}
+}
+
+func (ws *waiters) activate(k *keyCluster) {
+	if !k.isActive {
+		k.isActive, ws.active = true, append(ws.active, k)
+	}
+	if !k.isDue {
+		k.isDue, ws.due = true, append(ws.due, k)
 	}
 }
 
-// markDue takes lines that may be nil.
-func (ws *waiters) markDue(lines ...*line) {
-	for _, l := range lines {
-		if l != nil && !l.isDue {
-			l.isDue, ws.due = true, append(ws.due, l)
-		}
-	}
-}
-
-// threatenedBy yields the lines from whose keys a call may remove elements.
-func (ws *waiters) threatenedBy(c *call.Call) iter.Seq[*line] {
-	return func(yield func(*line) bool) {
-		visit := func(key []byte) bool {
-			l := ws.lines[string(key)]
-			return l == nil || yield(l)
-		}
-		for i := range c.Commands {
-			cmd := &c.Commands[i]
-			if !cmd.MayRemove() {
-				continue
-			}
-			if cmd.Spec.Is(command.PerPartition) {
-				for _, key := range slices.Sorted(maps.Keys(ws.lines)) {
-					if !visit([]byte(key)) {
-						return
-					}
-				}
-			}
-			for key := range cmd.Keys() {
-				if !visit(key) {
-					return
-				}
+// enter gives a waiter a state, and puts it in the lists of that. It must have left its last one.
+func (ws *waiters) enter(w *waiter, state waiterState) {
+	k := w.lines[0].keyCluster()
+	switch w.state = state; state {
+	case arriving:
+		k.arrivals = append(k.arrivals, w)
+		ws.activate(k)
+	case asleep:
+		for _, l := range w.sources {
+			list := l.listFor(w)
+			if at, isRepeat := slices.BinarySearchFunc(*list, w, bySeniority); !isRepeat {
+				*list = slices.Insert(*list, at, w)
 			}
 		}
-		if c.LockedKey != nil {
-			visit(c.LockedKey)
+	case woken, started:
+		at := len(k.woken)
+		for at > 0 && k.woken[at-1].turn > w.turn {
+			at--
+		}
+		k.woken = slices.Insert(k.woken, at, w)
+		ws.activate(k)
+	case running:
+	}
+	w.count(+1)
+}
+
+// leave undoes enter.
+func (ws *waiters) leave(w *waiter) {
+	switch k := w.lines[0].keyCluster(); w.state {
+	case arriving:
+		k.arrivals = without(k.arrivals, w)
+	case asleep:
+		for _, l := range w.sources {
+			*l.listFor(w) = without(*l.listFor(w), w)
+		}
+	case woken, started:
+		if k.woken = without(k.woken, w); len(k.woken) == 0 || k.woken[0].state == started {
+			w.admission.reviewYielding()
+		}
+		ws.activate(k)
+	case running:
+	}
+	w.count(-1)
+}
+
+func (ws *waiters) move(w *waiter, state waiterState) {
+	ws.leave(w)
+	ws.enter(w, state)
+}
+
+// count adds a waiter to its lines' counters, or takes it away.
+func (w *waiter) count(change int) {
+	for _, l := range w.lines {
+		switch {
+		case !w.Write, w.state == arriving:
+		case w.state == running:
+			l.awake += change
+		case w.state != asleep:
+			l.awake, l.unlogged = l.awake+change, l.unlogged+change
+			l.isWanted = l.isWanted && l.unlogged > 0
+		case w.readsStreams():
+			l.members += change
 		}
 	}
 }
 
-// owes reports whether a waiter that was parked before a ticket has been woken for an element, and is still held.
-func (l *line) owes(ticket uint64) bool {
-	return l.awake > 0 && slices.ContainsFunc(l.waiters, func(w *waiter) bool { return w.isOwed() && w.ticket < ticket })
-}
-
-// isOwed reports whether it has been woken for an element, and is not in the log yet.
-func (w *waiter) isOwed() bool { return w.awake && !w.isLogged && w.Write && !w.peeks() }
-
-// wouldPass reports whether a waiter that has been woken could take an element that is owed to an earlier one.
-// It takes from the first of its keys that has any, whichever it was woken for.
-func (w *waiter) wouldPass() bool {
-	return w.isOwed() && slices.ContainsFunc(w.lines, func(l *line) bool {
-		at, _ := slices.BinarySearchFunc(l.waiters, w, bySeniority)
-		return l.awake > 1 && slices.ContainsFunc(l.waiters[:at], (*waiter).isOwed)
-	})
-}
-
-// asleep returns the waiters that are not awake, the longest waiting first.
-func (ws *waiters) asleep() (all []*waiter) {
-	for _, l := range ws.lines {
-		for _, w := range l.waiters {
-			if !w.awake && w.lines[0] == l {
-				all = append(all, w)
-			}
-		}
+func (l *line) listFor(w *waiter) *[]*waiter {
+	if w.Write {
+		return &l.sleepers
 	}
-	slices.SortFunc(all, bySeniority)
-	return all
+	return &l.readers
 }
 
-// next appends the first waiters of the line that are asleep and would take from a type, or from any if that is empty.
-func (l *line) next(chosen []*waiter, count int, kind string) []*waiter {
-	for _, w := range l.waiters {
-		if count <= 0 {
-			break
-		}
-		if !w.awake && (kind == "" || kind == w.sourceType) {
-			chosen, count = append(chosen, w), count-1
-		}
-	}
-	return chosen
-}
-
-// divert takes from a push what will go to waiters that were woken for a later key of theirs, and have yet to be logged.
-// The elements that they leave are offered again once they have run.
-func (l *line) divert() {
-	for at, sleepers := 0, 0; at < len(l.waiters) && sleepers < l.offer.Elements; at++ {
-		switch w := l.waiters[at]; {
-		case !w.isOffered(l):
-		case !w.awake:
-			sleepers++
-		case w.isOwed() && slices.Contains(w.lines[:w.wokenFor], l):
-			l.offer.Elements, w.wokenFor = l.offer.Elements-1, slices.Index(w.lines, l)
-		}
+// without removes a waiter from a list, in constant time if it is the first.
+func without(list []*waiter, w *waiter) []*waiter {
+	switch at := slices.Index(list, w); at {
+	case -1:
+		return list
+	case 0:
+		list[0] = nil
+		return list[1:]
+	default:
+		return slices.Delete(list, at, at+1)
 	}
 }
 
-// allot shares out the lines' offers, and appends the waiters that get some. The longest waiting
-// chooses first, and takes from the first of its keys that has anything left, as its command will.
-func allot(chosen []*waiter, lines []*line) []*waiter {
-	total := 0
-	for _, l := range lines {
-		total += max(l.offer.Elements, 0)
-	}
-	var candidates []*waiter
-	for _, l := range lines {
-		if l.offer.Elements > 0 {
-			candidates = l.next(candidates, total, l.offer.Type)
+// asleep returns the waiters that have not been woken, the longest waiting first.
+func (ws *waiters) asleep() (found []*waiter) {
+	for w := range ws.all {
+		if w.state < woken {
+			found = append(found, w)
 		}
 	}
-	slices.SortFunc(candidates, bySeniority)
-	for _, w := range slices.Compact(candidates) {
-		if i := slices.IndexFunc(w.lines, w.isOffered); i >= 0 {
-			w.lines[i].offer.Elements--
-			chosen, w.wokenFor = append(chosen, w), i
-		}
-	}
-	for _, l := range lines {
-		l.offer = call.Stock{}
-	}
-	return chosen
+	slices.SortFunc(found, bySeniority)
+	return found
 }
 
-func (w *waiter) isOffered(l *line) bool {
-	return l.offer.Elements > 0 && (l.offer.Type == "" || l.offer.Type == w.sourceType)
+// waiterOf returns nil for a request that is not listed.
+func waiterOf(request *call.Request) (w *waiter) {
+	if request.Wait != nil {
+		w, _ = request.Wait.Waiter.(*waiter)
+	}
+	return w
 }

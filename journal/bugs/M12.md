@@ -1,5 +1,11 @@
 # M12: the longest waiter was passed over
 
+**The gathering and `allot` are gone,** and [one rule](../waiter-order.md) replaced them. That a waiter of another gateway can be passed is [a limit](../waiter-order.md#two-limits).
+
+**Still open.** A plain pop can pass a waiter of its own gateway, which travels on another link. So can a waiter of the other RESP version.
+The same gap opens for one round trip when a wait outlasts its round of two minutes. A fix needs the node to acknowledge that it has parked a round, and the gateway to hold that slot's pops until then.
+One swap of a gateway's own waiters, while a node's replies were being lost, was not traced. It may be a round that took its element before its recall arrived.
+
 Found by the review of c65b260.
 
 **How it showed.** A job that was pushed during a failover went to any of three waiters. And a block that pushed to two lists gave the first one to a later waiter.

@@ -1,5 +1,7 @@
 # M13: an XREAD of $ that began in a failover skipped an entry
 
+**The notes described below are gone.** The primary now [finds a stream's earlier end by its IDs](../waiter-order.md#two-limits).
+
 Found by a tester.
 
 **How it showed.** The reader counted as blocked, an `XADD` was sent 300 ms later, and the reader never got it.

@@ -1,5 +1,7 @@
 # M36: a waiter was passed behind a `BLMOVE`
 
+**Fixed, and the mechanism below is gone.** [One rule](../waiter-order.md) replaced it, and covers the forms that were still open. Its tests are `TestBlockedClientsAreServedAsByValkey` and `TestMoveThatWaitsForAVerdictIsPassedByNobody`.
+
 Found by a tester.
 
 **How it showed.** With no fault, `BLMOVE K D`, `BLPOP K` and `BLPOP K D` waited in that order. `RPUSH K 1 2` gave 2 to the third, and the second went on waiting. No element was lost.

@@ -1,5 +1,7 @@
 # M37: a later command took a pushed job from its waiter
 
+**Fixed, and the mechanism below is gone.** [One rule](../waiter-order.md) replaced it, and covers the forms that were still open. Its tests are `TestBlockedClientsAreServedAsByValkey` and `TestOnlyAWaitersKeysWaitForAScriptThatMayFeedIt`.
+
 Found by a tester.
 
 **How it showed.** With no fault, a client waited in `BLPOP K`. Another pipelined `EXPIRE K 60`, `RPUSH K job` and `LPOP K`. The `LPOP` got the job. `LTRIM` or `DEL` in the first place did the same.

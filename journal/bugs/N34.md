@@ -1,5 +1,9 @@
 # N34: an adapter's read from now skips entries of a failover
 
+**The notes described below are gone.** The primary now [finds a stream's earlier end by its IDs](../waiter-order.md#two-limits) (`TestALateReadFromNowStartsWhereItsStreamEndedWhenItBegan`).
+
+**Still open.** An ID that a client chose carries no date. A node remembers the latest 65,536 such entries, and none from before its start or its snapshot. A fix would store the date in the stream's pages.
+
 **Found by** a tester of the clients. An `XREAD BLOCK` with `$` that began while the primary was frozen missed an entry that was added seconds later.
 
 **Cause.** The pin of [N20](N20.md) was retried until the new primary answered, and by then lay behind that entry.

@@ -12,6 +12,7 @@ import (
 
 // A primary can put in order only the waiters that have reached it. So the pops that a client and its siblings have waiting
 // in one slot form a line. They share one client's routes and link, and each sends its round behind that of the one before it.
+// If a round fails, those behind it are recalled, since their node may have kept them.
 
 // longestLine leaves room on the line's link. Further waiters go by themselves.
 const longestLine = 8192
@@ -33,6 +34,8 @@ type waitLine struct {
 	client *Client
 	last   *linePlace
 	length int
+	// failures counts the rounds that have failed.
+	failures int
 }
 
 // A linePlace is guarded by waitLines.mu. Its methods do nothing for nil.
@@ -42,6 +45,9 @@ type linePlace struct {
 	// site and link are those of its unanswered round, if it has one.
 	site *waitSite
 	link *duplex.Link
+	// recall cancels that round. sawFailures is the line's count as of its turn.
+	recall      func()
+	sawFailures int
 	// moved tells it that the one ahead has sent a round, or left.
 	moved chan struct{}
 }
@@ -88,9 +94,29 @@ func (p *linePlace) leave() {
 	})
 }
 
-// noteRound is told where a round has been sent, and nil once that has ended.
-func (p *linePlace) noteRound(b *waitSite, link *duplex.Link) {
-	p.change(func() { p.site, p.link = b, link })
+// noteRound is told where a round has been sent, and how to cancel it.
+func (p *linePlace) noteRound(site *waitSite, link *duplex.Link, recall func()) {
+	p.change(func() {
+		if p.ahead != nil && p.sawFailures != p.line.failures { // that may have been one ahead, since it got its turn
+			recall()
+			return
+		}
+		p.site, p.link, p.recall = site, link, recall
+	})
+}
+
+// endRound is told when that round has ended.
+func (p *linePlace) endRound(hasFailed bool) {
+	p.change(func() {
+		if hasFailed && p.link != nil {
+			p.line.failures++
+			for later := p.behind; later != nil && later.link != nil; later = later.behind {
+				later.recall()
+				later.site, later.link = nil, nil
+			}
+		}
+		p.site, p.link = nil, nil
+	})
 }
 
 func (p *linePlace) change(change func()) {
@@ -125,16 +151,18 @@ func (p *linePlace) hasTurn() bool {
 	p.line.all.mu.Lock()
 	defer p.line.all.mu.Unlock()
 	ahead := p.ahead
+	p.sawFailures = p.line.failures
 	return ahead == nil || ahead.link != nil && ahead.link.Life().Err() == nil && !ahead.site.isDeserted()
 }
 
-// awaitTurn returns early if the pop can wait no longer.
+// awaitTurn returns early if the pop can wait no longer. One whose wait has been cut short still has a while to return to its place.
 func (b *blockingPop) awaitTurn(ctx context.Context) {
-	for !b.place.hasTurn() && ctx.Err() == nil && !b.isOver() {
+	for cutShort := b.waiting.Done(); !b.place.hasTurn() && ctx.Err() == nil && now() < b.deadline; {
 		select {
 		case <-b.place.moved:
 		case <-ctx.Done():
-		case <-b.waiting.Done():
+		case <-cutShort:
+			cutShort, b.deadline = nil, min(b.deadline, now()+b.client.options.Timeout)
 		case <-time.After(b.deadline - now()):
 		}
 	}

@@ -59,3 +59,30 @@ func TestWaiterOutlivesTheSiblingWhoseLinkItShares(t *testing.T) {
 	sibling.Close()
 	popped.wantReply(t, "*[+q +job]")
 }
+
+// The node may have begun to hold requests between the two, and would then serve the later one first.
+func TestRoundsBehindOneThatIsRefusedAreRecalled(t *testing.T) {
+	f := newFakeCluster(t)
+	rounds := make(chan call, 16)
+	f.setHandler(func(c call) {
+		if c.args[1] == "PARK" {
+			rounds <- c
+		} else if c.args[0] == "EXISTS" {
+			c.reply(":0")
+		}
+	})
+	c := f.client(Options{QuietAfter: time.Hour})
+	var sent []call
+	for i := range 2 {
+		block(t.Context(), c.Caller, fmt.Sprint("BLPOP q ", 1000+i))
+		sent = append(sent, receive(t, rounds))
+	}
+	sent[0].reply("-CLUSTERDOWN")
+	receive(t, f.cancels)
+	sent[1].reply("-CLUSTERDOWN")
+	for i := range 2 {
+		if round := receive(t, rounds); !strings.HasSuffix(round.String(), fmt.Sprint(" ", 1000+i)) {
+			t.Fatalf("round %d is %q", i, round)
+		}
+	}
+}

@@ -51,9 +51,6 @@ func (b *blockingPop) readRound(ctx context.Context) (Reply, error) {
 	return reply, err
 }
 
-// slowPin is how long a wait may take to find its streams' ends, before it asks what was added meanwhile.
-const slowPin = 10 * time.Millisecond
-
 // pin replaces each $ with its stream's newest ID, so that no entry is missed between two rounds. It returns errNothingYet if that is all.
 func (b *blockingPop) pin(ctx context.Context) (Reply, error) {
 	if !slices.ContainsFunc(b.StreamIDs(), command.IsFromNow) {
@@ -72,11 +69,14 @@ func (b *blockingPop) pin(ctx context.Context) (Reply, error) {
 			return err
 		}), "XREVRANGE", b.KeyAt(i), "+", "-", "COUNT", 1)
 	}
-	err := reads.wait()
-	if b.Command = pinned; err != nil || now()-b.began < slowPin {
-		return nil, cmp.Or(err, errNothingYet)
+	if err := reads.wait(); err != nil {
+		return nil, err
 	}
-	return unpinned.readOvertaking(ctx)
+	reply, err := unpinned.readOvertaking(ctx)
+	if errors.Is(err, errNothingYet) {
+		b.Command = pinned
+	}
+	return reply, err
 }
 
 // ReadOvertaking is readOvertaking for a gateway's client, which pins an XREAD by itself. Without such entries it returns a null.
@@ -89,12 +89,15 @@ func (c Caller) ReadOvertaking(ctx context.Context, cmd *command.Command, began 
 	return reply, err
 }
 
-// readOvertaking returns the entries that a new primary took after the wait began, and before its $ was pinned.
-// Only that primary knows them, by the age of a round.
+// readOvertaking returns the entries that were added after the wait began, and perhaps before its $ was pinned.
+// The primary finds them by the age of the round.
 func (b *blockingPop) readOvertaking(ctx context.Context) (Reply, error) {
 	b.deadline = now()
 	for _, from := range b.sources() {
-		if reply, err := b.round(ctx, turns.WaitOneRound, from.key(), from.args); err == nil && reply.Len() > 0 && !b.HasVersion {
+		switch reply, err := b.round(ctx, turns.WaitOneRound, from.key(), from.args); {
+		case mayPass(err):
+			return nil, err
+		case err == nil && reply.Len() > 0 && !b.HasVersion:
 			return reply, nil
 		}
 	}

@@ -79,15 +79,15 @@ func (c *Client) park(ctx, waiting context.Context, place *linePlace, take *Take
 			answer(outcome{reply: Reply(frame).Clone(), err: err})
 		}
 	})
-	place.noteRound(b, link)
-	defer place.noteRound(nil, nil)
 	tell := func(word string) {
 		link.Send(resp.AppendCommand(nil, "TALLOW", word, strconv.Itoa(tag)), duplex.Ignore)
 	}
 	cancel := func() { tell("CANCEL") }
+	caller := ctx
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	defer context.AfterFunc(ctx, cancel)()
+	place.noteRound(b, link, end)
 	inLineBy := now() + heldRound // many return together, and their primary must first put them in order
 	defer context.AfterFunc(waiting, func() {
 		select {
@@ -106,6 +106,7 @@ func (c *Client) park(ctx, waiting context.Context, place *linePlace, take *Take
 		first = <-answered
 	case first = <-answered:
 	}
+	place.endRound((first.err != nil || first.reply.isError() && mayPass(first.reply.Err())) && caller.Err() == nil)
 	if first.reply.isError() {
 		c.followRedirect(b, first.reply.Err())
 		return nil, first.reply.Err()

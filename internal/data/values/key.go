@@ -75,6 +75,9 @@ func (k *Key) touch() {
 	if !k.rewrites.hasRecord {
 		k.chargeRecord()
 	}
+	if report := k.tx.partition.KeyChanged; report != nil && !k.changed {
+		report(k.name())
+	}
 	k.changed = true
 	k.advanceVersion()
 }

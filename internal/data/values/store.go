@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/data/stream"
 )
 
 const (
@@ -67,6 +68,7 @@ type Store struct {
 	sweeps     sweepQueue
 	withBlocks []*Partition // those that mayHaveBlocks
 	lockBytes  lockBytes
+	chosenIDs  stream.History
 	sharing    *sharing
 	// unlistedHeaders is for any goroutine. It maps record keys to headers: see unlistedHeader.
 	unlistedHeaders sync.Map
@@ -147,7 +149,7 @@ type Partition struct {
 	// carrier is the open Tx, while its run carries a key's record.
 	carrier *Tx
 	sweep   sweep
-	// KeyChanged, if set, is told of each key that is saved, even if that is taken back later.
+	// KeyChanged, if set, is told of each key when it is first changed and when it is saved, even if that is taken back later.
 	KeyChanged func(name []byte)
 	// warmings counts the chores from warming that have not ended.
 	warmings int
@@ -158,6 +160,9 @@ type Partition struct {
 	// sharedIsStale says that the open Tx must publish them as it ends.
 	sharedIsStale bool
 }
+
+// ChosenIDs returns the node's notes of the latest entries that were added to streams under IDs of their clients' choice.
+func (p *Partition) ChosenIDs() *stream.History { return &p.store.chosenIDs }
 
 // Partition returns a partition, which is empty if the store has never held it.
 func (s *Store) Partition(id records.PartitionID) *Partition {

@@ -52,7 +52,11 @@ func (x *execution) runCommands(c *call.Call) (settled bool) {
 	defer x.catchRefusal()
 	x.tx.EnforceLimits()
 	if !c.IsBlock {
-		if settled = x.runIfVersionHolds(&c.Commands[0]); settled && c.Commands[0].Strict {
+		cmd := &c.Commands[0]
+		if !c.Writes && x.reply != nil && x.reply.Lateness.Began != 0 && cmd.Spec.Is(command.ReadsStreams) {
+			cmd = x.pinned(cmd)
+		}
+		if settled = x.runIfVersionHolds(cmd); settled && cmd.Strict {
 			_, settled = x.failStrictly(0)
 		}
 		if resp.IsNull(x.out.Body) && x.reply != nil {

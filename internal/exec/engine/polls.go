@@ -24,10 +24,21 @@ func (e *Engine) EmptyReply(id clustermap.PartitionID, c *call.Call, now int64) 
 	case cmd.Spec.Is(command.ReadsStreams):
 		reply = handler.ReplyIfCaughtUp(p, cmd, now)
 	}
-	if reply != nil && c.RequestID != nil && (e.misdated(c, p, now) != "" || e.isSettled(c, p, now)) {
+	if reply != nil && !e.hasUnusedID(c, p, now) {
 		return nil
 	}
 	return reply
+}
+
+// MayWait reports whether a prepared blocking pop would wait if its keys were empty.
+func (e *Engine) MayWait(id clustermap.PartitionID, c *call.Call, now int64) (mayWait bool) {
+	defer survivePanic(id, func() { mayWait = false })
+	return !e.restore.UnderWay() && c.Commands[0].ReplyIfAbsent() != nil && e.hasUnusedID(c, e.store.Partition(id), now)
+}
+
+// hasUnusedID is also true of a call without a request ID.
+func (e *Engine) hasUnusedID(c *call.Call, p *values.Partition, now int64) bool {
+	return c.RequestID == nil || e.misdated(c, p, now) == "" && !e.isSettled(c, p, now)
 }
 
 func replyIfAbsent(p *values.Partition, cmd *command.Command) []byte {
@@ -46,15 +57,7 @@ func (e *Engine) Stock(id clustermap.PartitionID, name []byte) call.Stock {
 	if !known {
 		return call.Stock{}
 	}
-	stock := call.Stock{Type: key.Type.String(), Elements: key.Elements}
-	switch key.Type {
-	case values.TypeNone:
-		stock.End = "0"
-	case values.TypeStream:
-		stock.End = handler.PeekEndOfStream(p, name)
-	default:
-	}
-	return stock
+	return call.Stock{Type: key.Type.String(), Elements: key.Elements}
 }
 
 // Unread counts what a stream has for a reader that waits, as far as some number. See handler.Unread.
@@ -77,5 +80,12 @@ func (x *execution) sequel() []byte {
 	if c.Writes || c.IsBlock || !c.Commands[0].Waits() {
 		return nil
 	}
-	return c.Commands[0].Pinned(func(key []byte) []byte { return handler.EndOfStream(x.tx.Key(key)) }).AppendPayload(nil)
+	return x.pinned(&c.Commands[0]).AppendPayload(nil)
+}
+
+// pinned returns a waiting read of streams with each $ replaced by the ID at which its stream ended when the wait began.
+func (x *execution) pinned(cmd *command.Command) *command.Command {
+	return cmd.Pinned(func(key []byte) []byte {
+		return handler.EndOfStreamAt(&x.scope, key, x.reply.Lateness.Began, x.reply.Lateness.Now)
+	})
 }

@@ -136,18 +136,19 @@ func (c *run) deliverAgain(s *stream.Stream, group *stream.Group, consumer *stre
 	}
 }
 
-// EndOfStream returns what $ stands for in a key that is absent or a stream.
-func EndOfStream(key *values.Key) []byte {
+// EndOfStreamAt returns the ID that $ stood for at some time before now, or stands for if that is zero.
+func EndOfStreamAt(scope *Scope, name []byte, at, now int64) []byte {
+	key := scope.Tx.Key(name)
+	if key.Type() != values.TypeStream {
+		return stream.ID{}.Append(nil)
+	}
 	s := key.OpenStream()
 	end := startOfRead(s, []byte("$"))
 	s.Close()
+	if at != 0 {
+		end = scope.Partition.ChosenIDs().EndAt(name, end, at, now)
+	}
 	return end.Append(nil)
-}
-
-// PeekEndOfStream is EndOfStream outside a call. It is empty if only the disk could tell.
-func PeekEndOfStream(p *values.Partition, name []byte) (end string) {
-	p.PeekStream(name, func(s *stream.Stream) { end = string(startOfRead(s, []byte("$")).Append(nil)) })
-	return end
 }
 
 var caughtUpReply = resp.AppendNullArray(nil)

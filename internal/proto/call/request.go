@@ -161,6 +161,8 @@ type Reply struct {
 	Messages []command.Message
 	// Inquiry is set in place of a reply, for a call that must be started again with the answers.
 	Inquiry *Inquiry
+	// Lateness is given to a blocking read, unless it has only just begun.
+	Lateness Lateness
 	// WaitsAgain says that a blocking pop has found nothing, and that this is not its reply yet.
 	WaitsAgain bool
 	// PutOff says that a fenced call has done nothing. It must wait for the answers to its Inquiry, or for the verdicts on the takes before it.

@@ -46,12 +46,14 @@ const (
 	WaitToPeek WaitMode = "PEEK"
 )
 
+// A Lateness has the cluster's times, in Unix milliseconds, at which a blocking read began and at which its primary started it.
+// A $ stands for its stream's end at the first of them.
+type Lateness struct{ Began, Now int64 }
+
 // A Stock is what a key holds. Its Type is as TYPE names it, or empty if only the disk could tell.
 type Stock struct {
 	Type     string
 	Elements int
-	// End is the ID that $ stands for, if the key is absent or a stream that is in memory.
-	End string
 }
 
 // A Cursor is where a reader waits in a stream: after an ID, or else after whatever its group has been given.

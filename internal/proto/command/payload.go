@@ -175,6 +175,9 @@ type Call struct {
 	countsBytes, inputsBytes int
 }
 
+// RunsScripts reports whether any of its commands is a script.
+func (c *Call) RunsScripts() bool { return c.runsScripts }
+
 // ArgumentCount counts the arguments of all commands, with their names.
 func (c *Call) ArgumentCount() int { return len(c.args) }
 

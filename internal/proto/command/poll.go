@@ -52,14 +52,6 @@ func indexPolls(named map[string]poll) *[OpcodeLimit]*poll {
 // IsPoll reports whether the command pops or moves elements.
 func (c *Command) IsPoll() bool { return polls[c.Spec.Opcode] != nil }
 
-// SourceType returns the type that a poll takes from, as TYPE names it.
-func (c *Command) SourceType() string {
-	if c.Spec.Is(ReadsStreams) {
-		return StreamType
-	}
-	return polls[c.Spec.Opcode].takesFrom
-}
-
 // SourceCount says how many of a poll's first keys it takes from.
 func (c *Command) SourceCount() int {
 	if c.Spec.Is(MovesElement) {

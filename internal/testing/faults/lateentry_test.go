@@ -7,37 +7,41 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/client"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
-// The last request is that of a reader which began during the failover, and has only now reached the new primary.
-func TestAReadFromNowSkipsNoEntryLongAfterATakeover(t *testing.T) {
+// Each request under TALLOW PARK is that of a reader which has only now reached a primary.
+func TestALateReadFromNowStartsWhereItsStreamEndedWhenItBegan(t *testing.T) {
 	r := startQueueRig(t)
-	r.startWorker(r.Gateway, "XADD q 1-1 job old").expect("1-1")
-	r.Primary("q").Kill()
-	began := time.Now()
-	r.expect(":1", "XLEN", "q")
-	time.Sleep(6 * time.Second)
-	r.expect(`"1-2"`, "XADD", "q", "1-2", "job", "late")
-	read := fmt.Sprint("TALLOW PARK POP ", time.Since(began).Microseconds(), " 0 XREAD BLOCK 0 STREAMS q $")
-	if reply := r.startWorker(r.Gateway, read).reply(); !strings.Contains(reply, "late") {
-		t.Errorf("the reader got %s", reply)
+	var starts []time.Time
+	add := func() {
+		// Entries are dated in milliseconds, and a round's age stands still on its way.
+		time.Sleep(300 * time.Millisecond)
+		starts = append(starts, time.Now())
+		time.Sleep(300 * time.Millisecond)
+		job := fmt.Sprint("job", len(starts))
+		if _, err := r.client.Do(t.Context(), "XADD", "{q}generated", "*", "name", job); err != nil {
+			t.Fatal(err)
+		}
+		r.expect(fmt.Sprintf(`"%d-0"`, len(starts)), "XADD", "{q}chosen", len(starts), "name", job)
 	}
-}
-
-func TestOpenBugALateReadFromNowSkipsAnEntryOfTheLastPrimary(t *testing.T) {
-	r := startQueueRig(t)
-	r.startWorker(r.Gateway, "XADD q 1-1 job old").expect("1-1")
-	began := time.Now()
-	r.expect(`"2-1"`, "XADD", "q", "2-1", "job", "late")
+	add()
+	add()
+	first := r.Primary("q")
+	first.Pause()
+	add()
+	add()
+	first.Resume()
+	r.WaitHealthy()
 	r.Primary("q").Kill()
-	r.expect(":2", "XLEN", "q")
-	var symptom error
-	read := fmt.Sprint("TALLOW PARK POP ", time.Since(began).Microseconds(), " 0 XREAD BLOCK 0 STREAMS q $")
-	if reply := r.startWorker(r.Gateway, read).reply(); !strings.Contains(reply, "late") {
-		symptom = fmt.Errorf("the reader got %s", reply)
+	add()
+	for i, began := range starts {
+		for _, key := range []string{"{q}generated", "{q}chosen"} {
+			read := fmt.Sprint("TALLOW PARK POP ", time.Since(began).Microseconds(), " 0 XREAD COUNT 1 BLOCK 0 STREAMS ", key, " $")
+			if reply := r.startWorker(r.Gateway, read).reply(); !strings.Contains(reply, fmt.Sprint("job", i+1)) {
+				t.Errorf("the reader of %s that began before entry %d got %s", key, i+1, reply)
+			}
+		}
 	}
-	knownbug.Expect(t, "N34", symptom)
 }
 
 func TestAReadFromNowLacksTheEntryThatPrecedesItInItsPipeline(t *testing.T) {

@@ -45,11 +45,11 @@ func TestBlockingPops(t *testing.T) {
 			waiter.expect(c[1])
 		}
 	})
-	check("a block that fills two lists serves the longest waiters", func(t *testing.T, open func() *plain) {
+	check("a block that fills two lists serves them in the order of its pushes", func(t *testing.T, open func() *plain) {
 		for _, c := range [][]string{
 			{"q", "{q}b", "BLPOP q 0", "BLPOP q {q}b 0"},
-			{"{q}b", "q", "BLPOP {q}b 0", "BLPOP {q}b q 0"},
-			{"q", "{q}b", "BLPOP q {q}b 0", "BLPOP {q}b 0", "BLPOP {q}b q 0"},
+			{"{q}b", "q", "BLPOP {q}b q 0", "BLPOP {q}b q 0"},
+			{"q", "{q}b", "BLPOP q {q}b 0", "BLPOP {q}b 0"},
 		} {
 			var waiters []*plain
 			for i, pop := range c[2:] {

@@ -237,5 +237,6 @@ func (*store) ReplyBytes(clustermap.PartitionID, *call.Call) int64 { return 0 }
 
 func (*store) Unread(clustermap.PartitionID, []byte, call.Cursor, int) int { return 0 }
 func (*store) EmptyReply(clustermap.PartitionID, *call.Call, int64) []byte { return nil }
+func (*store) MayWait(clustermap.PartitionID, *call.Call, int64) bool      { return false }
 func (*store) Stock(clustermap.PartitionID, []byte) call.Stock             { return call.Stock{} }
 func (*store) ReportChanges(clustermap.PartitionID, func([]byte))          {}
