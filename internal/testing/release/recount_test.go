@@ -31,7 +31,7 @@ func TestBackupAfterTheUpgradeMendsCopiedHashes(t *testing.T) {
 			check(t, result.Err)
 		}
 	}
-	restartAllAs(t, cluster, testcluster.Binary(t), func() {})
+	restartAllAs(t, cluster, testcluster.Binary(t))
 	cluster.MustRun("backup", t.TempDir())
 	for i := range copies {
 		name := fmt.Sprint("{a}", i)
@@ -60,15 +60,16 @@ func TestUpgradeMendsHashesThatAreDamagedOnlyAtBackups(t *testing.T) {
 			}
 			placed := cluster.Locate("0")
 			backups := placed.Backups
-			restartAllAs(t, cluster, testcluster.Binary(t), func() {
-				for i, backup := range backups {
-					changeStore(t, cluster.Node(backup), func(p *values.Partition) {
-						for hash := i; hash < hashes; hash += len(backups) {
-							test.damage(p, fmt.Append(nil, hash))
-						}
-					})
-				}
-			})
+			for i, backup := range backups {
+				changeStore(t, cluster.Node(backup), func(p *values.Partition) {
+					for hash := i; hash < hashes; hash += len(backups) {
+						test.damage(p, fmt.Append(nil, hash))
+					}
+				})
+				cluster.WaitHealthy()
+			}
+			sample.Do(t, c, "SET", "time", "passes") // so that the old release sweeps the expired strays
+			restartAllAs(t, cluster, testcluster.Binary(t))
 			if primary := cluster.Locate("0").Primary; primary != placed.Primary {
 				t.Fatalf("%s has taken over from %s", primary, placed.Primary)
 			}
@@ -93,8 +94,9 @@ func TestUpgradeMendsHashesThatAreDamagedOnlyAtBackups(t *testing.T) {
 	}
 }
 
-// changeStore changes a stopped node's only partition behind the log's back.
+// changeStore stops a node, changes its only partition behind the log's back, and starts it.
 func changeStore(t *testing.T, node *testcluster.Process, change func(*values.Partition)) {
+	node.Stop()
 	log, err := wal.Open(wal.Options{FS: vfs.Default, Dir: filepath.Join(node.Dir, "log"), Post: func(func()) {}, Fatal: func(err error) { t.Error(err) }})
 	check(t, err)
 	reached := records.Stamp(log.NotedStore())
@@ -102,6 +104,7 @@ func changeStore(t *testing.T, node *testcluster.Process, change func(*values.Pa
 	core := storetest.Open(t, records.Options{FS: vfs.Default, Dir: filepath.Join(node.Dir, "store"), Reached: reached})
 	core.Do(func() { change(core.Store.Partition(0)) })
 	core.Close()
+	node.Start()
 }
 
 // keepOldExpiry does what an HSET did that missed its field's expiry. The hash does not contradict itself.

@@ -230,13 +230,12 @@ func (want *contents) checkOn(t *testing.T, c *client.Client, cluster *testclust
 	}
 }
 
-// restartAllAs is the upgrade for releases from which it does not roll. meanwhile runs while everything is stopped.
-func restartAllAs(t *testing.T, cluster *testcluster.Cluster, binary string, meanwhile func()) {
+// restartAllAs is the upgrade for releases from which it does not roll.
+func restartAllAs(t *testing.T, cluster *testcluster.Cluster, binary string) {
 	for _, p := range members(cluster) { // the controllers go first, so that no partition changes hands
 		p.Stop()
 		p.Binary = binary
 	}
-	meanwhile()
 	cluster.StartAll()
 	cluster.WaitHealthy()
 	testcluster.Eventually(t, func() error { return expectLevel(cluster, clustermap.NewestLevel) })
