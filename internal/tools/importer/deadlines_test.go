@@ -109,6 +109,19 @@ func TestImportFromATallow(t *testing.T) {
 		}
 		runImport(t, cluster, []string{"--from", "blind:secret@" + old.Gateway.Addr}, false, "NOPERM")
 	})
+	t.Run("whose gateway has no count of keys yet", func(t *testing.T) {
+		if err := c.FlushAll(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		r := startRelay(t, old.Gateway.Addr, func([]byte) {})
+		r.edit.Store(func(replies []byte, _ io.Writer) {
+			copy(replies, bytes.ReplaceAll(replies, []byte("db0:keys"), []byte("not:here")))
+		})
+		runImport(t, cluster, []string{"--from", "game:secret@" + r.address}, true, "verified 3 keys")
+		if at := fieldExpiry(t, c, "game:bo", "token"); at != 9_000_000_000_000 {
+			t.Errorf("the field expires at %d", at)
+		}
+	})
 	t.Run("as a limited user, while a field expires", func(t *testing.T) {
 		do(t, source, words("HSETEX game:bo EX 3 FIELDS 1 cooldown 1"))
 		flags := interruptedAt(t, source, "EXISTS", 1, func() error {

@@ -146,6 +146,8 @@ var (
 
 // survey counts the keys, and warns of data that no walk over them would show.
 func (s *source) survey(ctx context.Context, report *Report) (keys int64, err error) {
+	// A gateway's INFO leaves its keys out until its nodes have answered, so it rules nothing out.
+	s.fieldsExpire = s.fieldsExpire || s.hasFieldExpiry && s.isTallow
 	for _, master := range s.masters {
 		info, err := master.Info(ctx, "keyspace").Result()
 		if err != nil {
