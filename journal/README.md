@@ -109,6 +109,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [waiter-order](waiter-order.md): The primary runs Valkey's loop on a forecast of the log's end, and pauses where it can't forecast.
 - [provisional-pops](provisional-pops.md): A plain pop locks its key until the owner of the socket commits or withdraws it.
 - [released-replies](released-replies.md): A pop whose reply was never released can be withdrawn by anyone.
+- [pops-released-together](pops-released-together.md): A gateway gets a whole stack of replies at once, and passes them on in order.
 - [pubsub](pubsub.md): A subscription lives at every replica of its slot.
 - [message-repeats](message-repeats.md): Messages have IDs, so they can be resent and still arrive once.
 - [message-majorities](message-majorities.md): A message is published by most of its hubs, and goes only to older subscriptions.

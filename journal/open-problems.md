@@ -74,7 +74,8 @@ Two rules that a change can break without any compiler error: every path that wr
 | Controllers that are rolled back with their memory repeat a version before they notice | Name each map by a hash of the changes that led to it: [L7](bugs/L7-controllers.md#versions-that-are-issued-unawares) |
 | A block's unsent message dies with its primary, just as the successor restarts | Log how far messages have been published: [M21](bugs/M21.md) |
 | A new node revives no partition, where two machines failed one after the other | [L8](bugs/L8.md) |
-| A shared commit can lose 64 pops | [Released replies](released-replies.md) |
+| Three failures can lose a stack of 64 pops | Keep what the backups have heard through a restart: [Q2](bugs/Q2.md) |
+| Pops across slots, some scripts, and deep mixed pipelines are final at once | [A42](bugs/A42.md) |
 | A block's score appears late | A design with no lock and no refusal: [L34](bugs/L34.md) |
 | Another program takes a copy's space | Preallocate its files: [D54](bugs/D54.md) |
 

@@ -1,5 +1,7 @@
 # Releasing a pop's reply
 
+**Superseded in part.** A stack's replies are now [released together](pops-released-together.md) if they have one owner, and pops stack without waiting. A hang-up withdraws a pop however soon it comes. The rest holds.
+
 **Problem.** A [provisional take](provisional-pops.md) without a verdict always ran. So its owner's failure lost the job at any time from the logging on, and for 1.5 s before that if the owner froze ([Q2](bugs/Q2.md)).
 And a key passed one take in each commit ([M24](bugs/M24.md)). Both have one cause: nobody knew which replies had left the primary.
 

@@ -26,7 +26,10 @@ The argument missed that the reply can go out before that message, while a lock 
 **Third fix.** A script is provisional if its text names a pop, or a read and a removal, and nothing that adds scores. Whether it keeps to its declared keys is seen when it runs, and so it is for a block that sorts.
 A script's client still gets `UNKNOWN` in an outage, but the script is then withdrawn. That costs such scripts most of their [rate on one key](../released-replies.md#cost).
 
+**Fourth fix.** No pop becomes final for having waited, or with the age of its pipeline: [the line moves fast enough](../pops-released-together.md).
+
 **Still open** (`TestOpenBugFinalTakeLosesItsJobAfterAHangUp`). The takes that [stay final](../provisional-pops.md#what-is-still-final-at-once) lose their jobs after a hang-up or `UNKNOWN`.
 `LMPOP` across slots could pop one key provisionally, and check under that lock that the earlier keys are empty. A lock could also take in the keys that a script was seen to use. Neither was built.
+Nor was a way for other writes to stack on a pop, without which a deep pipeline that mixes them takes a commit for each pop. None of these is proved impossible.
 
 **Tests.** `TestEachJobIsReceivedOrRemains`, `TestGatewayAsksForATakeInDoubtWhileItsClientCanWait`, `TestPopInDoubtIsAskedForBeyondTheTimeout`, `TestLongPopOutlastsOutages`, `TestPopThatComesInAnOutageRemovesNothing`, `driver/check_test.go`.

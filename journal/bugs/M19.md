@@ -1,5 +1,7 @@
 # M19: many deep pipelines of pops timed out
 
+**The mechanism is gone.** No pop becomes final in a long line. The line [moves faster, and counts as progress](../pops-released-together.md): `TestDeepPipelinesOfPopsTakeTurnsAndKeepTheStackFull`, `TestExpiredPopStaysInALineThatMoves`.
+
 Found by a tester.
 
 **How it showed.** `valkey-benchmark -t lpop -c 200 -P 100` at the gateway ended in `CLUSTERDOWN` in 2 of 7 runs on a busy machine. On release 0.3.0 its slowest pop took 0.28 s.

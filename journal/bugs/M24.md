@@ -23,4 +23,4 @@ On the shared disk, both builds had refusals in one load of three, while commits
 **Second fix.** A key still passed one pop in each commit. With commits of about 200 ms, 40 workers got `CLUSTERDOWN`. Pops that have waited 100 ms now [share a commit](../released-replies.md), up to 64 of them, and that page has the figures.
 At first 150 workers still waited for up to 5 s. The verdicts on one stack filled the log's window, which split the next. Takes that have waited now pass it.
 
-**Tests.** `TestPopsInASlowLineShareOneCommit`, `TestStackedTakesRemoveWhatEachReplied`, `TestDecisionWaitsForOnlyOneTake`, `TestTakesGetAKeyInTheOrderInWhichTheyCameAndABlockAfterOneOfThem`.
+**Tests.** `TestPopsInASlowLineShareOneCommit`, `TestStackedTakesRemoveWhatEachReplied`, `TestDecisionWaitsForOnlyOneStack`, `TestPopsJoinAStackOnlyUntilSomebodyWaitsForIt`.

@@ -1,5 +1,7 @@
 # M34: workers with a popping script stalled their partition
 
+**Superseded in part.** A line of scripts is [no longer shortened](../pops-released-together.md) by making them final. The bound on a stack's work stays.
+
 Found by a tester of [M24](M24.md). No release had it.
 
 **How it showed.** 60 workers ran a script that reads 1,000 jobs and removes one. With no fault, dozens got `CLUSTERDOWN`, and an `INCR` in their slot took 4 s.
@@ -20,4 +22,4 @@ One run of each, on a crowded machine:
 
 **What is left.** Replies still leave one at a time. With a script of one `LPOP`, the same workers passed 85 a second against 1,009, and two got `UNKNOWN` and were withdrawn.
 
-**Tests.** `TestCostlyTakesFormShortStacks`, `TestShorterLineOfScriptsIsShortenedToo`.
+**Tests.** `TestCostlyTakesFormShortStacks`.

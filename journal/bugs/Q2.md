@@ -18,13 +18,17 @@ They now hear of each take by name, once its gateway has answered (`replica/take
 That was first written in 84a6cbcf, and set aside for want of a tester. Its review found no way to deliver a job twice: a mark only grows, a successor adds every open take to it, and no reply leaves before a quorum's mark has that take.
 It found one fault. The gateway's silence was summed over both questions, so one that needed half a second for each would never have had a key that others wanted.
 
-**What is left.** [That page](../released-replies.md#what-is-left) has the proofs, and the checker's counts, which have hardly fallen.
+**Limits.** Two losses are proved necessary. Both proofs assume only that a job must not be delivered twice, that a key must serve again although a process stays silent, and that the client sends no receipt.
 
-| the job is lost if | test |
-| --- | --- |
-| Its owner fails within the last round trip | `TestOpenBugOwnerThatFailsInItsLastRoundTripLosesItsJob` |
-| Its gateway fails between the two answers, and the primary dies before it has withdrawn the take | `TestOpenBugGatewayThatFailsBetweenItsAnswersLosesItsJobIfItsPrimaryDies` |
-| Its owner and the primary fail, and a backup restarts or is moved | `TestOpenBugSilentGatewayLosesItsJobIfItsPrimaryDiesAndABackupRestarts` |
+1. *The owner fails just before its write* (`TestLimitOwnerThatFailsInItsLastRoundTripLosesItsJob`). Take a run in which the owner writes the reply and dies at once, before it sends anything more. In a second run it dies just before that write.
+   The survivors have seen the same in both. The first forbids them to withdraw the pop, so they run it in the second too. The owner can't write on its own say, since a withdrawal might cross the write. So it needs an answer to its last message, and the window is a round trip.
+2. *The owner fails a little earlier, and the primary dies too* (`TestLimitGatewayThatFailsBetweenItsAnswersLosesItsJobIfItsPrimaryDies`). The backups may withdraw a pop only if they know that no reply has left, so they must have been told otherwise before one does.
+   Once they have, a run in which the primary then released the reply and one in which it did not look the same to them. Telling them takes a round trip, which comes before the one above.
+
+The proofs say nothing of how many jobs are in the window. That is the rate of pops times the window, so it [grew with the rate](../pops-released-together.md#what-it-costs-in-safety).
+
+**Still open** (`TestOpenBugSilentGatewayLosesItsJobIfItsPrimaryDiesAndABackupRestarts`). If the owner and the primary fail, and a backup restarts or is moved, the survivors may not know what the backups had heard, and run the whole stack.
+That is no limit. Backups could sync what they hear, at a second sync in each pop's wait, or keep it where a killed process would find it.
 
 **Cost.** See that page. The third fix adds a round trip to each pop through a gateway, and changes two messages that only feature level 5 sends. Its tester's frozen gateway and failing primary lost 23 of 96 jobs before, and none of 384 after. At a round trip of 20 ms, a hot key passed about 25% fewer pops.
 These are pops in 3 s from one list through the gateway, in three alternating runs on a busy machine. Every job was accounted for.

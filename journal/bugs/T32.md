@@ -18,11 +18,12 @@ A cut waits up to 250 ms for the verdicts on replies that have just left, while 
 That was first written in e06a0df4, and set aside for want of a tester. There the note came before the log, so a mistake in it could have dropped an acknowledged write from any instant.
 Now a verdict in the log comes first, and the note decides only the takes that would otherwise run without one.
 
-**Still open.** An archive that ends before the withdrawal still lacks the job in these cases. To drop such takes was this bug, and to end at an earlier instant would drop acknowledged writes too.
+**Third fix.** A primary in the middle of a long call named all its pops, since it could not ask the engine for its locks. But it knows by itself which replies have left.
+And a new primary learns from its backups, while the cut waits for verdicts, which of the pops that it has inherited were never released. Both kinds are now left out.
 
-| case | test |
-| --- | --- |
-| The reply has left, and its gateway stalls for 250 ms. The nodes have seen the same as if it had been delivered. A backup does the same with such a take once it has been open for a minute | `TestOpenBugArchiveThatEndsBeforeAWithdrawalLacksTheJob` |
-| The primary has just taken over, or is in the middle of a long call, and so names all its takes | `TestOpenBugCutCountsAHeldTakeIfItsPrimaryCannotTell` |
+**A limit** (`TestLimitArchiveThatEndsBeforeAWithdrawalLacksTheJob`). The reply has left the primary, and the gateway stalls until the archive has ended. In one run it had passed the reply on, and in another it later withdraws the pop. The archive is the same in both.
+In the first run a restore must not have the job, or it would undo an acknowledged pop. So it lacks the job in the second. An earlier instant is right in both, but drops other acknowledged writes. A backup does the same with such a pop once that has been open for a minute.
 
-**Tests.** `TestPopUnderWayAtACutCountsOnlyIfItIsConfirmed`, `TestArchiveThatEndsBeforeAVerdictHasTheAcknowledgedWrite`, `TestArchiveThatEndsBeforeASilentGatewaysPopIsWithdrawnHasTheJob`, `TestStackAtACutRunsAsFarAsItCanHaveBeenDelivered`, `replica/endtakes_test.go`.
+**Still open.** A new primary that has yet to apply its first entry names all its pops, and so does one that has been deposed during the cut. The cut could note the former again once it has.
+
+**Tests.** `TestPopUnderWayAtACutCountsOnlyIfItIsConfirmed`, `TestArchiveThatEndsBeforeAVerdictHasTheAcknowledgedWrite`, `TestArchiveThatEndsBeforeASilentGatewaysPopIsWithdrawnHasTheJob`, `TestStackAtACutRunsAsFarAsItCanHaveBeenDelivered`, `serve/endtakes_test.go`.

@@ -89,7 +89,7 @@ func TestArchiveThatEndsBeforeASilentGatewaysPopIsWithdrawnHasTheJob(t *testing.
 }
 
 // The gateway has the reply, and stalls. The nodes have seen the same as if it had delivered the job.
-func TestOpenBugArchiveThatEndsBeforeAWithdrawalLacksTheJob(t *testing.T) {
+func TestLimitArchiveThatEndsBeforeAWithdrawalLacksTheJob(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
 	c := sample.Connect(t, cluster)
@@ -104,5 +104,5 @@ func TestOpenBugArchiveThatEndsBeforeAWithdrawalLacksTheJob(t *testing.T) {
 	if restored, kept := integer(t, c, "LLEN", "old:jobs"), integer(t, c, "LLEN", "jobs"); restored != kept {
 		symptom = fmt.Errorf("the archive has %d jobs, and the cluster has always had %d", restored, kept)
 	}
-	knownbug.Expect(t, "T32", symptom)
+	knownbug.ExpectLimit(t, symptom)
 }
