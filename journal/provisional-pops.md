@@ -94,4 +94,4 @@ Through the gateway, on one list, with the machine's load between 60 and 140. Th
 - A gateway could send a verdict for a final take at no cost. Each was logged and had the whole line looked at, so a fifth or more of 2,000 clients' pops timed out. The primary now answers those at once.
 - Takes could rank like plain calls at the gate. They would then starve every block across slots, and `FLUSHALL` too.
 
-**Tests.** `faults/takes_test.go` checks that each job was received or remains, for 17 ways to take, at a node and at the gateway, with and without a hang-up, through an outage, a kill, a pause, a cut and a move. `engine/take_test.go` and `replica/takes_test.go` have the parts.
+**Tests.** `faults/pops_test.go` checks that each job was received or remains, for 17 ways to take, at a node and at the gateway, with and without a hang-up, through an outage, a kill, a pause, a cut and a move. `engine/pops_test.go` and `replica/takes_test.go` have the parts.

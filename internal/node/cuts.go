@@ -13,7 +13,7 @@ const (
 	// confirmWait is how long a cut waits for the backups to confirm their primary.
 	confirmWait = time.Second
 	confirmPoll = 2 * time.Millisecond
-	// verdictWait is how long it waits meanwhile for the owners of takes that have just been answered.
+	// verdictWait is how long it waits meanwhile for the owners of pops that have just been answered.
 	verdictWait = 250 * time.Millisecond
 )
 
@@ -41,24 +41,24 @@ func (c *cutter) reportEnds(hold time.Duration) transfer.Reply {
 	return reply
 }
 
-// release ends the hold, and answers with the ends that a cut may use, and the open takes that it must count as delivered.
+// release ends the hold, and answers with the ends that a cut may use, and the open pops that it must count as delivered.
 func (c *cutter) release() transfer.Reply {
 	n, ends := c.node, c.ends
 	if c.ends = nil; ends == nil {
 		return transfer.Reply{Outcome: transfer.Refused, Reason: "it has reported no ends"}
 	}
 	reply, more, began := transfer.Reply{Outcome: transfer.Done}, false, time.Now()
-	namesTakes := n.Map().Level >= clustermap.Level6 // archives store the names
+	namesPops := n.Map().Level >= clustermap.Level6 // archives store the names
 	confirm := func() {
-		if reply.Ends, more = ends.Confirmed(); !namesTakes {
+		if reply.Ends, more = ends.Confirmed(); !namesPops {
 			return
 		}
 		more = more || ends.ExpectsVerdict() && time.Since(began) < verdictWait
 		var names []string
 		for partition, lock := range ends.Delivered {
-			names = append(names, transfer.NameOfTake(partition, lock))
+			names = append(names, transfer.NameOfPop(partition, lock))
 		}
-		reply.Number, reply.Reason = transfer.NamesTakes, strings.Join(names, " ")
+		reply.Number, reply.Reason = transfer.NamesPops, strings.Join(names, " ")
 	}
 	n.onHost(func() {
 		ends.Check()

@@ -149,7 +149,7 @@ func (n *Node) blockFigures() []figure {
 		{"block_shares_prepared_total", int64(stats.Prepared), "Votes for a block across slots."},
 		{"blocks_committed_total", int64(stats.Committed), "Answers that such a block has committed."},
 		{"blocks_aborted_total", int64(stats.Aborted), "Answers that an attempt at one has not."},
-		{"takes_swept_total", int64(n.host.Stats().TakesSwept), "Pops that were made final here with no word from their gateway or node, whose clients may lack the replies."},
+		{"takes_swept_total", int64(n.host.Stats().PopsSwept), "Pops that were made final here with no word from their gateway or node, whose clients may lack the replies."},
 		{"block_locks_swept_total", n.sweeps.freed, "Locks that this node has settled, since their gateway or client was too slow or had died."},
 	}
 }

@@ -127,8 +127,8 @@ func (n *Node) probe(request transfer.Request) (transfer.Reply, *snapshot.Snapsh
 			reply.Number = int64(keys)
 		case request.Verb == transfer.VerbPlace:
 			reply.Number = int64(nextBatch)
-		case request.Verb == transfer.VerbTakes:
-			reply = n.reportTakes(request.Partition)
+		case request.Verb == transfer.VerbPops:
+			reply = n.reportPops(request.Partition)
 		case n.Map().Restore.UnderWay():
 			reply = restoringReply
 		case n.life.Err() != nil:

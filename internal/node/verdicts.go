@@ -27,11 +27,11 @@ func (n *Node) logVerdict(verdict twophase.Step, failed func()) {
 	n.host.Submit(request)
 }
 
-// reportTakes answers transfer.VerbTakes, on the core.
-func (n *Node) reportTakes(id clustermap.PartitionID) transfer.Reply {
+// reportPops answers transfer.VerbPops, on the core.
+func (n *Node) reportPops(id clustermap.PartitionID) transfer.Reply {
 	var names []byte
 	for _, lock := range n.engine.Blocks(id).Locks() {
-		if lock.IsTake && !n.host.IsStale(id, lock) {
+		if lock.IsPop && !n.host.IsStale(id, lock) {
 			names = fmt.Appendf(names, "%x ", lock.Attempt)
 		}
 	}

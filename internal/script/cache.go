@@ -31,8 +31,8 @@ type Source struct {
 
 	mayPublish atomic.Pointer[bool]
 
-	searchedTakes sync.Once
-	namesTake     bool
+	searchedPops sync.Once
+	namesPop     bool
 
 	compiling sync.Mutex
 	compiled  [clustermap.NewestLevel - clustermap.Level4 + 1]atomic.Pointer[Compilation]

@@ -243,7 +243,7 @@ func (a *admission) chargeRecall() {
 // logRequest proposes a request, and tells each part of admission that keeps track of what is in the log.
 func (a *admission) logRequest(p pending) {
 	r := a.replica
-	if step := p.Call.Step; step != nil && step.Kind == twophase.Finish && len(r.lead.takes) > 0 {
+	if step := p.Call.Step; step != nil && step.Kind == twophase.Finish && len(r.lead.pops) > 0 {
 		r.precedeVerdict(step)
 	}
 	a.keepTimeInOrder(p.Request)
@@ -254,8 +254,8 @@ func (a *admission) logRequest(p pending) {
 		a.noteStep(&p)
 	} else if !p.Write {
 		a.noteLoggedRead(&p)
-	} else if p.Take != nil {
-		a.noteTake(&p)
+	} else if p.PopName != nil {
+		a.notePop(&p)
 	} else if isFenced {
 		a.noteFenced(&p)
 	}
@@ -328,7 +328,7 @@ func (a *admission) refuseTooNew(p pending) {
 // up.
 func (a *admission) start(p pending, logged bool) obstacle {
 	r, h := a.replica, a.replica.host
-	if a.judgeTake(&p); a.followsHeldRun(&p) || a.followsFenced(&p) {
+	if a.judgePop(&p); a.followsHeldRun(&p) || a.followsFenced(&p) {
 		return lockedKey
 	}
 	if a.followsPatternRead(&p) {

@@ -96,7 +96,7 @@ func (r *partition) endEntry(c *runningCall) {
 		if c.IsChained() {
 			r.inflight.releaseChain(c.Request)
 		}
-		if chargeReply(c.Request); !r.admission.keepsTake(c.pending, take) {
+		if chargeReply(c.Request); !r.admission.keepsPop(c.pending, take) {
 			r.host.answer(c.Request)
 		}
 	}

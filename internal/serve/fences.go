@@ -37,7 +37,7 @@ func (a *admission) raiseFence(c *call.Call) {
 // fence is called before a request is logged. It marks the request as fenced if its script is, and reports whether it is
 // marked.
 func (a *admission) fence(p *pending) bool {
-	if len(a.fences) > 0 && p.Write && p.Take == nil && p.Call.Step == nil {
+	if len(a.fences) > 0 && p.Write && p.PopName == nil && p.Call.Step == nil {
 		if script := firstScript(p.Call); script != nil && a.fences[script.ScriptDigest()] > 0 {
 			_, b := inputsOf(p.Request, p.Call)
 			b.Fenced = true
@@ -46,10 +46,10 @@ func (a *admission) fence(p *pending) bool {
 	return p.Lookup != nil && p.Lookup.Inputs != nil && p.Lookup.Inputs.Fenced
 }
 
-// noteFenced records that a fenced request, or a provisional take, has been logged.
+// noteFenced records that a fenced request, or a provisional pop, has been logged.
 func (a *admission) noteFenced(p *pending) {
 	a.currentGate()
-	a.gate.fenced = append(a.gate.fenced, fencedEntry{p.at.Seq, flowKey(p.Request, lockedKey), p.Number, p.Take})
+	a.gate.fenced = append(a.gate.fenced, fencedEntry{p.at.Seq, flowKey(p.Request, lockedKey), p.Number, p.PopName})
 }
 
 // followsFenced reports whether a request must wait, since it was sent behind one that may yet be started again, or refused.

@@ -42,7 +42,7 @@ func (a *admission) tick() bool {
 	}
 	a.endHeld(func(f *flow, isQueued bool) bool {
 		first := f.requests.Front()
-		isQueued = isQueued || first.Take != nil // a line of pops is a queue too
+		isQueued = isQueued || first.PopName != nil // a line of pops is a queue too
 		return h.now-f.movedAt >= patience || first.HasExpired() && (!queueMoves || !isQueued) && !r.isBeingPromised(first)
 	}, end)
 	r.shedder.updateFull()

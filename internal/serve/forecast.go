@@ -60,7 +60,7 @@ func (a *admission) isIdle(l *line) bool {
 		return false
 	}
 	lock := r.host.Machine.Blocks(r.id).LockOn([]byte(l.key))
-	return lock == nil || !lock.IsTake
+	return lock == nil || !lock.IsPop
 }
 
 // doubt forgets a line's stock, and has its sleepers looked at once that is known again.
@@ -177,7 +177,7 @@ func (a *admission) forecastStep(p *pending) {
 	if step.Kind != twophase.Finish {
 		return
 	}
-	if lock := r.host.Machine.Blocks(r.id).LockOf(step); lock != nil && lock.Writes && lock.IsTake != step.Commit {
+	if lock := r.host.Machine.Blocks(r.id).LockOf(step); lock != nil && lock.Writes && lock.IsPop != step.Commit {
 		c := r.host.calls.Open(lock.Payload)
 		defer r.host.calls.Release(c)
 		_ = c.Decode() // the lock was made from it

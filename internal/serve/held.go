@@ -121,7 +121,7 @@ func (q *heldRequests) queued(yield func(*flow) bool) {
 // unqueued yields the other flows, but for those in a line of pops.
 func (q *heldRequests) unqueued(yield func(*flow) bool) {
 	for _, f := range slices.Concat(q.locked.Items(), q.aside.Items()) {
-		if f.requests.Front().Take == nil && !yield(f) {
+		if f.requests.Front().PopName == nil && !yield(f) {
 			return
 		}
 	}

@@ -23,14 +23,14 @@ type lockGate struct {
 	// first. Such a read may meet a lock and have to start again. So what follows it on its connection stays out of the log
 	// until it has been applied.
 	patternReads []patternRead
-	// fenced has the provisional takes and the fenced scripts in the log, oldest first.
+	// fenced has the provisional pops and the fenced scripts in the log, oldest first.
 	fenced []fencedEntry
 	// isReviewDue says that keys have been freed since the requests that wait were last looked at.
 	isReviewDue bool
 	// expectsPops says that the last review kept requests behind pops that it let go. If one finds its key empty, they need another.
 	expectsPops bool
-	// lastTake and lastPrepare are the latest of each in the log.
-	lastTake, lastPrepare clustermap.Seq
+	// lastPop and lastPrepare are the latest of each in the log.
+	lastPop, lastPrepare clustermap.Seq
 }
 
 type patternRead struct {
@@ -101,7 +101,7 @@ func (a *admission) visitor(p *pending, logged bool) twophase.Visitor {
 	now := h.Now()
 	arrived := now - (h.now - p.arrived).Milliseconds()
 	return twophase.Visitor{
-		Call: &c.Call, Step: c.Step, Take: p.Take, WasPutOff: p.wasPutOff,
+		Call: &c.Call, Step: c.Step, PopName: p.PopName, WasPutOff: p.wasPutOff,
 		Met: c.LockedKey, Found: c.FoundLocks, Logged: logged, Arrived: arrived, Now: now,
 	}
 }
@@ -185,7 +185,7 @@ func (a *admission) reviewLocked() {
 	gate.IsOpen(records, r.Applied())
 	rank := a.rankOfLocked()
 	for _, f := range q.locked.Items() {
-		if first := f.requests.Front(); first.Take != nil { // as its turn will see it. So pipelines of pops take turns
+		if first := f.requests.Front(); first.PopName != nil { // as its turn will see it. So pipelines of pops take turns
 			first.arrived = max(first.arrived, f.movedAt)
 		}
 		f.place = rank(f)
@@ -199,20 +199,20 @@ func (a *admission) reviewLocked() {
 	for range q.locked.Len() {
 		f := q.locked.Pop()
 		if p := f.requests.Front(); r.Serving() && isCommand(p.Call) {
-			if p.Take != nil && bytes.Equal(p.Call.Identity, heldPop) && !isOpen[string(p.Take)] || a.yieldsToWaiters(p) {
+			if p.PopName != nil && bytes.Equal(p.Call.Identity, heldPop) && !isOpen[string(p.PopName)] || a.yieldsToWaiters(p) {
 				q.locked.Push(f)
 				continue
 			}
 			visitor := a.waitingVisitor(p, p.Write)
 			if gate.Judge(records, &visitor) == twophase.Hold {
-				if q.locked.Push(f); p.Take != nil && len(p.Call.Watches) == 0 && p.Call.LockedKey == nil {
+				if q.locked.Push(f); p.PopName != nil && len(p.Call.Watches) == 0 && p.Call.LockedKey == nil {
 					heldPop = p.Call.Identity
 				}
 				continue
 			}
 			if visitor.TakesLock() {
 				gate.Reserve(&visitor)
-			} else if p.Take != nil {
+			} else if p.PopName != nil {
 				gate.Expect(&visitor)
 			}
 		}

@@ -34,8 +34,8 @@ func (*lockingPrimary) Prepare(_ clustermap.PartitionID, c *call.Call, _ func())
 
 func (p *lockingPrimary) Apply(_ clustermap.PartitionID, e *call.Entry, c *call.Call, _ *call.Reply, _ *call.Slice) (call.Progress, error) {
 	switch {
-	case c.Kind == call.Command && c.Take != nil:
-		p.records = p.records.WithLock(twophase.NewLock(c.Payload, &c.Call, twophase.StepOfTake(&c.Call), twophase.Terms{Version: uint64(e.Seq)}))
+	case c.Kind == call.Command && c.PopName != nil:
+		p.records = p.records.WithLock(twophase.NewLock(c.Payload, &c.Call, twophase.StepOfPop(&c.Call), twophase.Terms{Version: uint64(e.Seq)}))
 	case c.Step == nil:
 	case c.Step.Kind == twophase.Prepare:
 		p.records = p.records.WithLock(twophase.NewLock(c.Payload, &c.Call, c.Step, twophase.Terms{}))

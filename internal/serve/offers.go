@@ -12,7 +12,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// This file holds the replies of provisional takes until they may be released (P3).
+// This file holds the replies of provisional pops until they may be released (P3).
 
 // An offer is a request that has its reply, and a lock for it.
 type offer struct {
@@ -30,8 +30,8 @@ type offer struct {
 	isDelivered bool
 }
 
-// keepsTake is told of each request whose entry has been applied, and reports whether that must not be answered yet.
-func (a *admission) keepsTake(p pending, lock *twophase.Lock) bool {
+// keepsPop is told of each request whose entry has been applied, and reports whether that must not be answered yet.
+func (a *admission) keepsPop(p pending, lock *twophase.Lock) bool {
 	r, in := a.replica, &a.replica.inflight
 	if p.wasPutOff = p.Reply.PutOff && p.follows == nil; p.Reply.PutOff {
 		a.returnToLine(p)
@@ -97,9 +97,9 @@ func (r *partition) reviewOffers() {
 				accepted = append(accepted, o.lock.Version)
 			}
 		case r.lead != nil, o.isSentOn, !r.BetterElsewhere():
-		case o.Taker != nil && o.Taker.Withdraw != nil:
+		case o.PopOwner != nil && o.PopOwner.Withdraw != nil:
 			o.isSentOn = true
-			o.Taker.Withdraw()
+			o.PopOwner.Withdraw()
 		default:
 			in.giveUpOffer(o) // its gateway asks the new primary
 		}
@@ -109,16 +109,16 @@ func (r *partition) reviewOffers() {
 	}
 }
 
-// advanceOffer reports whether the backups must now be told of the take. That waits for its owner's answer, so that the next primary
-// can withdraw the take of a silent one. The owner is asked again meanwhile, so that its last word is only one round trip before its reply.
+// advanceOffer reports whether the backups must now be told of the pop. That waits for its owner's answer, so that the next primary
+// can withdraw the pop of a silent one. The owner is asked again meanwhile, so that its last word is only one round trip before its reply.
 func (r *partition) advanceOffer(o *offer) (mustAnnounce bool) {
 	if o.isSentEarly || o.isAsked && !o.isAccepted {
 		return false
 	}
 	l := r.lead
-	take := l.openTake(o.lock)
+	pop := l.openPop(o.lock)
 	switch {
-	case take.verdictAt != 0, o.isSentOn, r.running != nil, !r.host.Machine.Blocks(r.id).Has(o.lock):
+	case pop.verdictAt != 0, o.isSentOn, r.running != nil, !r.host.Machine.Blocks(r.id).Has(o.lock):
 		return false
 	case r.Applied() < l.lastWithdrawal: // that may have been meant for an earlier lock of the same name
 		return false
@@ -137,10 +137,10 @@ func (r *partition) advanceOffer(o *offer) (mustAnnounce bool) {
 		return true
 	case !r.QuorumHasHeard(version):
 	case r.maySendEarly(o) && (after == nil || after.isSentEarly):
-		take.isHeld, take.isInherited, take.age = false, false, 0
+		pop.isHeld, pop.isInherited, pop.age = false, false, 0
 		r.sendEarly(o, after)
 	case after == nil:
-		take.isHeld, take.isInherited, take.age = false, false, 0
+		pop.isHeld, pop.isInherited, pop.age = false, false, 0
 		r.inflight.answerOffer(o)
 	}
 	return false
@@ -150,10 +150,10 @@ func (r *partition) advanceOffer(o *offer) (mustAnnounce bool) {
 // One of those may still be open if its own release has begun, and both have one owner who can keep their order. That one is returned.
 func (r *partition) turnOf(o *offer) (after *offer, hasTurn bool) {
 	for under := range r.host.Machine.Blocks(r.id).DirectlyUnder(o.lock) {
-		earlier, take := r.inflight.offerOf(under), r.lead.openTake(under)
+		earlier, pop := r.inflight.offerOf(under), r.lead.openPop(under)
 		switch {
-		case take.isDelivered, earlier != nil && earlier == after:
-		case after != nil, earlier == nil, !earlier.isAsked, take.verdictAt != 0:
+		case pop.isDelivered, earlier != nil && earlier == after:
+		case after != nil, earlier == nil, !earlier.isAsked, pop.verdictAt != 0:
 			return nil, false
 		case !bytes.Equal(requestid.ProcessOf(under.Attempt), requestid.ProcessOf(o.lock.Attempt)), !r.keepsOrder(o), !r.keepsOrder(earlier):
 			return nil, false
@@ -165,12 +165,12 @@ func (r *partition) turnOf(o *offer) (after *offer, hasTurn bool) {
 }
 
 func (r *partition) keepsOrder(o *offer) bool {
-	return r.maySendEarly(o) || o.Taker != nil && o.Taker.Withdraw != nil
+	return r.maySendEarly(o) || o.PopOwner != nil && o.PopOwner.Withdraw != nil
 }
 
 func (r *partition) maySendEarly(o *offer) bool {
 	isShort := o.Reply.More == nil && o.Reply.After == nil && len(o.Reply.Body) <= call.MaxEarlyReplyBytes
-	return isShort && o.Taker != nil && o.Taker.SendEarly != nil && r.LoggedLevel() >= clustermap.Level6
+	return isShort && o.PopOwner != nil && o.PopOwner.SendEarly != nil && r.LoggedLevel() >= clustermap.Level6
 }
 
 func (r *partition) sendEarly(o, after *offer) {
@@ -178,12 +178,12 @@ func (r *partition) sendEarly(o, after *offer) {
 	if o.isSentEarly, o.after = true, nil; after != nil {
 		o.after, reply.After = after.lock, after.lock.Version
 	}
-	o.Taker.SendEarly(reply)
+	o.PopOwner.SendEarly(reply)
 }
 
 func (r *partition) askOwner(o *offer) {
-	if o.isAsked, o.isAccepted = true, o.Taker == nil || o.Taker.Ask == nil; !o.isAccepted {
-		o.Taker.Ask(func() {
+	if o.isAsked, o.isAccepted = true, o.PopOwner == nil || o.PopOwner.Ask == nil; !o.isAccepted {
+		o.PopOwner.Ask(func() {
 			o.isAccepted, o.silence = true, 0
 			r.Touch()
 		})
@@ -225,7 +225,7 @@ func (r *partition) tickOffers() {
 			if !in.isPatient(o.pending) && (o.Abandoned.Load() || o.HasExpired() || h.now-o.started >= h.tuning.Hold) {
 				in.giveUpOffer(o)
 			}
-		case r.running == nil && r.lead.openTake(o.lock).verdictAt <= r.Applied():
+		case r.running == nil && r.lead.openPop(o.lock).verdictAt <= r.Applied():
 			r.awaitOwner(o)
 		}
 	}
@@ -233,25 +233,25 @@ func (r *partition) tickOffers() {
 
 // awaitOwner gives up on a gateway that does not answer. No verdict is logged in a handover, so that can't wait for turns either.
 func (r *partition) awaitOwner(o *offer) {
-	take, draining := r.lead.openTake(o.lock), r.Draining()
+	pop, draining := r.lead.openPop(o.lock), r.Draining()
 	if o.isAsked && !o.isAccepted {
 		o.silence += r.host.tuning.Tick
 	}
 	switch {
-	case take.verdictAt != 0: // a stop of the log has skipped it
+	case pop.verdictAt != 0: // a stop of the log has skipped it
 	case o.isSentEarly && (draining || o.Abandoned.Load()):
-	case o.after != nil && (!r.host.Machine.Blocks(r.id).Has(o.after) || r.lead.openTake(o.after).isDelivered):
+	case o.after != nil && (!r.host.Machine.Blocks(r.id).Has(o.after) || r.lead.openPop(o.after).isDelivered):
 		r.sendEarly(o, nil) // the gateway may not know that it has delivered that very run
 		return
 	case o.isAccepted:
 		return
 	case draining && !o.isAsked, o.silence >= briefWait && (draining || o.Abandoned.Load()):
 	case o.silence >= r.host.tuning.Hold, o.silence >= wantedPatience && r.isWanted(o.lock):
-		r.admission.dismissTakesOf(o.lock)
+		r.admission.dismissPopsOf(o.lock)
 	default:
 		return
 	}
-	if take.isHeld {
+	if pop.isHeld {
 		r.proposeVerdict(o.lock, false)
 	} else {
 		r.inflight.giveUpOffer(o)

@@ -17,18 +17,18 @@ func (p *lockingPrimary) expectLocksAfter(t *testing.T, wait time.Duration, lock
 	t.Helper()
 	p.backup.SetSilent(false)
 	for range wait / p.r.host.tuning.Tick {
-		p.r.tickTakes()
+		p.r.tickPops()
 	}
 	p.run(4*stepTime, func() {})
-	if got := len(p.records.Locks()); got != locks || p.r.host.stats.TakesSwept != swept {
-		t.Fatalf("%d takes are open and %d were run unconfirmed, want %d and %d", got, p.r.host.stats.TakesSwept, locks, swept)
+	if got := len(p.records.Locks()); got != locks || p.r.host.stats.PopsSwept != swept {
+		t.Fatalf("%d takes are open and %d were run unconfirmed, want %d and %d", got, p.r.host.stats.PopsSwept, locks, swept)
 	}
 }
 
-// takeByGateway returns what has the gateway accept the reply, once it has been asked.
-func (p *lockingPrimary) takeByGateway() (take *call.Request, accept *func()) {
+// popByGateway returns what has the gateway accept the reply, once it has been asked.
+func (p *lockingPrimary) popByGateway() (take *call.Request, accept *func()) {
 	take, accept = p.take(), new(func())
-	take.Taker = &call.Taker{Ask: func(given func()) { *accept = given }}
+	take.PopOwner = &call.PopOwner{Ask: func(given func()) { *accept = given }}
 	return take, accept
 }
 
@@ -44,7 +44,7 @@ func (p *lockingPrimary) stack(t *testing.T, count int) (takes []*call.Request) 
 
 func TestReplyOfATakeWaitsForItsGatewayAndForABackup(t *testing.T) {
 	p := newSuccessor()
-	take, accept := p.takeByGateway()
+	take, accept := p.popByGateway()
 	p.expectEnded(t)
 	p.missesReleases = true
 	p.backup.HearReleases(false)
@@ -58,7 +58,7 @@ func TestReplyOfATakeWaitsForItsGatewayAndForABackup(t *testing.T) {
 
 func TestTakeIsWithdrawnIfItsGatewayFallsSilentWhileTheBackupsAreTold(t *testing.T) {
 	p := newSuccessor()
-	_, accept := p.takeByGateway()
+	_, accept := p.popByGateway()
 	p.expectEnded(t)
 	(*accept)()
 	p.expectEnded(t)
@@ -68,7 +68,7 @@ func TestTakeIsWithdrawnIfItsGatewayFallsSilentWhileTheBackupsAreTold(t *testing
 
 func TestSlowGatewayHasItsFullTimeForEachAnswer(t *testing.T) {
 	p := newSuccessor()
-	take, accept := p.takeByGateway()
+	take, accept := p.popByGateway()
 	p.expectEnded(t)
 	p.do("GET wallet", nil)
 	for range 2 {
@@ -92,12 +92,12 @@ func TestTakeOfASilentGatewayIsWithdrawn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newSuccessor()
-			take, accept := p.takeByGateway()
+			take, accept := p.popByGateway()
 			p.expectEnded(t)
 			c.meanwhile(p, take)
 			p.expectLocksAfter(t, c.patience/2, 1, 0)
 			for range c.patience / p.r.host.tuning.Tick {
-				p.r.tickTakes()
+				p.r.tickPops()
 			}
 			(*accept)() // too late
 			p.r.reviewOffers()
@@ -116,7 +116,7 @@ func TestReleasedTakeIsSweptOnlyOnceItHasHeldUpAPartitionThatServes(t *testing.T
 	p.do("GET wallet", nil)
 	p.r.Config().Phase = clustermap.Levelling
 	for range staleAge / p.r.host.tuning.Tick {
-		p.r.tickTakes()
+		p.r.tickPops()
 	}
 	p.r.Config().Phase = clustermap.Active
 	p.expectLocksAfter(t, wantedPatience/4, 1, 0)
@@ -140,7 +140,7 @@ func TestPopsInASlowLineShareOneCommit(t *testing.T) {
 		p.deliver(line[i])
 		p.r.reviewOffers()
 		p.backup.HearReleases(true)
-		if p.r.reviewOffers(); !slices.Equal(p.ended, line[1:i+2]) || take.Outcome != call.Done || take.Take == nil {
+		if p.r.reviewOffers(); !slices.Equal(p.ended, line[1:i+2]) || take.Outcome != call.Done || take.PopName == nil {
 			t.Fatalf("after %d verdicts, %d more pops have their replies", i+1, len(p.ended))
 		}
 	}
@@ -150,9 +150,9 @@ func TestSlowLinePassesAFullWindow(t *testing.T) {
 	p := newSuccessor()
 	const workers = 40
 	first, waiting := p.fillStack(t)
-	waiting.Taker = new(call.Taker)
+	waiting.PopOwner = new(call.PopOwner)
 	for range workers - 1 {
-		p.take().Taker = new(call.Taker)
+		p.take().PopOwner = new(call.PopOwner)
 	}
 	p.r.host.pass(briefWait)
 	p.r.window.entryCost = mostAhead / (2 * (workers + twophase.MostStacked))
@@ -168,7 +168,7 @@ func TestTakesOverAWithdrawnOneStartAgainInOrder(t *testing.T) {
 	p := newSuccessor()
 	line := p.stack(t, 3)
 	before := p.r.End().Seq
-	verdict := twophase.FinishOfTake(line[0].Take, clustermap.SlotOf("wallet"), false)
+	verdict := twophase.FinishOfPop(line[0].PopName, clustermap.SlotOf("wallet"), false)
 	p.expectEnded(t, p.send(verdict.AppendPayload(nil, nil), true, nil), line[1])
 	if logged := p.r.End().Seq - before; logged != 3 {
 		t.Errorf("%d entries were logged, want the verdict and two takes", logged)
@@ -184,7 +184,7 @@ func TestVerdictOnATakeHoldsForThoseUnderIt(t *testing.T) {
 
 func TestNothingPassesATakeOfItsConnectionThatMayStartAgain(t *testing.T) {
 	p := newSuccessor()
-	take, accept := p.takeByGateway()
+	take, accept := p.popByGateway()
 	write := &call.Request{Write: true, Conn: take.Conn, Behind: true, Turn: take.Turn, Payload: blockOf("INCR other").AppendPayload(nil)}
 	write.Number++
 	p.r.host.Submit(write)
@@ -197,16 +197,16 @@ func TestNothingPassesATakeOfItsConnectionThatMayStartAgain(t *testing.T) {
 
 // succeed has the primary die with its offers, and take over again as a replica that has heard what its backup had.
 func (p *lockingPrimary) succeed(isSure bool) {
-	p.r.inflight.offers, p.r.inflight.offerByLock, p.r.lead.takes = nil, nil, nil
+	p.r.inflight.offers, p.r.inflight.offerByLock, p.r.lead.pops = nil, nil, nil
 	p.backup.ShareReleases(isSure)
-	p.r.inheritTakes()
+	p.r.inheritPops()
 }
 
 func TestTakeOfASilentGatewayIsWithdrawnIfItsPrimaryDies(t *testing.T) {
 	for name, released := range map[string]int{"alone": 0, "before another that was released": 1} {
 		t.Run(name, func(t *testing.T) {
 			p := newSuccessor()
-			p.takeByGateway()
+			p.popByGateway()
 			p.expectEnded(t)
 			for range released {
 				p.expectEnded(t, p.takeFrom("other"))
@@ -221,7 +221,7 @@ func TestTakeOfASilentGatewayIsWithdrawnIfItsPrimaryDies(t *testing.T) {
 // The mark first leaves it out, since a later take is released before it.
 func TestTakeThatWasReleasedLateRunsIfItsPrimaryDies(t *testing.T) {
 	p := newSuccessor()
-	take, accept := p.takeByGateway()
+	take, accept := p.popByGateway()
 	p.expectEnded(t)
 	p.expectEnded(t, p.takeFrom("other"))
 	p.missesReleases = true
@@ -240,9 +240,9 @@ func TestTakeThatWasReleasedLateRunsIfItsPrimaryDies(t *testing.T) {
 func (p *lockingPrimary) lossOfAJob(how string) error {
 	p.do("GET wallet", nil)
 	for range wantedPatience / p.r.host.tuning.Tick {
-		p.r.tickTakes()
+		p.r.tickPops()
 	}
-	if p.r.host.stats.TakesSwept == 0 {
+	if p.r.host.stats.PopsSwept == 0 {
 		return nil
 	}
 	return errors.New(how + ", and the pop has run")
@@ -251,7 +251,7 @@ func (p *lockingPrimary) lossOfAJob(how string) error {
 // The partition has seen the same as if the job had been delivered.
 func TestLimitOwnerThatFailsInItsLastRoundTripLosesItsJob(t *testing.T) {
 	p := newSuccessor()
-	take, accept := p.takeByGateway()
+	take, accept := p.popByGateway()
 	for range 2 {
 		p.expectEnded(t)
 		(*accept)()
@@ -263,7 +263,7 @@ func TestLimitOwnerThatFailsInItsLastRoundTripLosesItsJob(t *testing.T) {
 // The backups have heard the same as if the gateway had answered again.
 func TestLimitGatewayThatFailsBetweenItsAnswersLosesItsJobIfItsPrimaryDies(t *testing.T) {
 	p := newSuccessor()
-	_, accept := p.takeByGateway()
+	_, accept := p.popByGateway()
 	p.expectEnded(t)
 	(*accept)()
 	p.expectEnded(t)
@@ -274,7 +274,7 @@ func TestLimitGatewayThatFailsBetweenItsAnswersLosesItsJobIfItsPrimaryDies(t *te
 // What the backups have heard is only in their memory.
 func TestOpenBugSilentGatewayLosesItsJobIfItsPrimaryDiesAndABackupRestarts(t *testing.T) {
 	p := newSuccessor()
-	p.takeByGateway()
+	p.popByGateway()
 	p.expectEnded(t)
 	p.succeed(false)
 	knownbug.Expect(t, "Q2", p.lossOfAJob("no replica was told of a release"))

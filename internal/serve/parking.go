@@ -56,7 +56,7 @@ func (a *admission) startPoll(p pending) (handled bool) {
 	switch mustStoreReply := p.Call.RequestID != nil && mode == call.WaitToEnd && !p.needsNoStoredNull(); {
 	case empty != nil && mayWait(p.Request):
 		a.park(p.Request, true)
-	case p.takesForSilentGateway():
+	case p.popsForSilentGateway():
 		h.finish(p.Request, call.Unavailable) // its gateway would give no verdict, and comes again if it lives
 	case mode == call.WaitToPeek && (empty == nil || a.mayFollowPush(p)):
 		p.Reply.Body = resp.AppendOK(p.Reply.Body)
@@ -86,8 +86,8 @@ func payloadToLog(p *pending) []byte {
 	if request.Lookup != nil {
 		payload = request.Lookup.Inputs.AppendTo(command.WithCounts(payload, request.Lookup.Counts))
 	}
-	if request.Take != nil {
-		payload = command.NameTake(payload, request.Take, p.follows)
+	if request.PopName != nil {
+		payload = command.NamePop(payload, request.PopName, p.follows)
 	}
 	return payload
 }

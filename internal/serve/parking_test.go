@@ -66,7 +66,7 @@ func (p listPrimary) Apply(id clustermap.PartitionID, e *call.Entry, c *call.Cal
 	if c.Step != nil && c.Step.Commit {
 		p.lengths["wallet"]--
 	}
-	for i := 0; c.Step == nil && c.Take == nil && i < len(c.Commands); i++ {
+	for i := 0; c.Step == nil && c.PopName == nil && i < len(c.Commands); i++ {
 		switch cmd, key := &c.Commands[i], string(c.Commands[i].Key); {
 		case cmd.Spec.Name == "rpush" && string(cmd.Args[2]) != "refused":
 			p.lengths[key] += len(cmd.Args) - 2
@@ -97,7 +97,7 @@ func parkWaiters(pops ...string) (p listPrimary, waiters []*call.Request) {
 func parkProvisional(count int) (listPrimary, []*call.Request) {
 	p, waiters := parkWaiters(slices.Repeat([]string{"BLPOP wallet 0"}, count)...)
 	for i, waiter := range waiters {
-		waiter.Take = fmt.Append(nil, "1-waiter", i)
+		waiter.PopName = fmt.Append(nil, "1-waiter", i)
 	}
 	return p, waiters
 }
@@ -156,7 +156,7 @@ func TestPushesToTheFarEndDoNotEachWaitForAVerdict(t *testing.T) {
 
 func TestMoveThatWaitsForAVerdictIsPassedByNobody(t *testing.T) {
 	p, w := parkWaiters("BLPOP wallet 0", "BLMOVE wallet b LEFT RIGHT 0", "BLPOP wallet 0")
-	w[0].Take, w[2].Take = []byte("1-first"), []byte("1-second")
+	w[0].PopName, w[2].PopName = []byte("1-first"), []byte("1-second")
 	p.expectEnded(t, p.do("RPUSH wallet 1 2 3", nil), w[0])
 	p.r.host.pass(briefWait)
 	p.expectEnded(t, p.deliver(w[0]), w[1], w[2])

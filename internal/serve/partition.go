@@ -46,7 +46,7 @@ type leader struct {
 	pace        backupPace
 	heat        lockHeat
 
-	takes map[*twophase.Lock]*openTake
+	pops map[*twophase.Lock]*openPop
 	// lastWithdrawal is the latest entry by which it has withdrawn one of those.
 	lastWithdrawal clustermap.Seq
 }
@@ -120,7 +120,7 @@ func (r *partition) Pending() replica.Pending {
 func (r *partition) Tick() bool {
 	running := r.admission.tick()
 	running = r.admission.tickWaiters() || running
-	running = r.tickTakes() || running
+	running = r.tickPops() || running
 	running = r.tickIndexWaits() || running
 	if r.lead != nil && !r.Busy() {
 		r.tickReads()

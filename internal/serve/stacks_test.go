@@ -27,8 +27,8 @@ func (g *testGateway) pop(key string, after *call.Request) *call.Request {
 	}
 	request := &call.Request{
 		Write: true, Takes: true, Conn: 1, Turn: turn, Payload: blockOf("GETDEL " + key).AppendPayload(nil),
-		Take: fmt.Append(nil, "1-~0~", g.process, p.number),
-		Taker: &call.Taker{
+		PopName: fmt.Append(nil, "1-~0~", g.process, p.number),
+		PopOwner: &call.PopOwner{
 			Ask:       func(accept func()) { accept() },
 			SendEarly: func(reply call.EarlyReply) { g.early = append(g.early, reply) },
 		},
@@ -60,7 +60,7 @@ func newGateways() (p stockedPrimary, one, other *testGateway) {
 }
 
 func (p *lockingPrimary) withdraw(pop *call.Request) *call.Request {
-	verdict := twophase.FinishOfTake(pop.Take, clustermap.SlotOf("wallet"), false)
+	verdict := twophase.FinishOfPop(pop.PopName, clustermap.SlotOf("wallet"), false)
 	return p.send(verdict.AppendPayload(nil, nil), true, nil)
 }
 
@@ -94,7 +94,7 @@ func TestReplyWaitsForTheVerdictOfAnotherGateway(t *testing.T) {
 func TestGatewayOfRelease04GetsItsRepliesOneAtATime(t *testing.T) {
 	p, gateway, _ := newGateways()
 	first, second := gateway.pop("wallet", nil), gateway.pop("wallet", nil)
-	first.Taker.SendEarly, second.Taker.SendEarly = nil, nil
+	first.PopOwner.SendEarly, second.PopOwner.SendEarly = nil, nil
 	if p.expectEnded(t, first); p.r.HasAnnounced(p.records.Locks()[1].Version) {
 		t.Error("the backups have been told of the second pop")
 	}
@@ -167,7 +167,7 @@ func TestDeepPipelinesOfPopsTakeTurnsAndKeepTheStackFull(t *testing.T) {
 		if len(locks) != twophase.MostStacked {
 			t.Fatalf("the stack has %d pops", len(locks))
 		}
-		p.deliver(&call.Request{Take: locks[len(locks)-1].Attempt})
+		p.deliver(&call.Request{PopName: locks[len(locks)-1].Attempt})
 	}
 	for i := range pops {
 		if !pops[i][1].Logged {

@@ -13,8 +13,8 @@ type Stats struct {
 	replica.Stats
 	SpeculationsAccepted uint64
 	SpeculationsDropped  uint64
-	// TakesSwept were run with no word from their owners.
-	TakesSwept uint64
+	// PopsSwept were run with no word from their owners.
+	PopsSwept uint64
 	// BackupReads were answered as a backup.
 	BackupReads  uint64
 	HeldRequests int

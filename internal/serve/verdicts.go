@@ -13,17 +13,17 @@ import (
 	"lanternfall.example/tallow/internal/repl/replica"
 )
 
-// This file has the primary decide the provisional takes whose owners do not (P3).
+// This file has the primary decide the provisional pops whose owners do not (P3).
 
 const (
 	// wantedPatience is how long an owner may keep other requests from a key. It is less than a plain write may wait.
 	wantedPatience = time.Second
-	// A take that holds up nobody stays open, since its owner may yet withdraw it. Only mostStale do so beyond staleAge.
+	// A pop that holds up nobody stays open, since its owner may yet withdraw it. Only mostStale do so beyond staleAge.
 	staleAge, mostStale = time.Minute, 16
 )
 
-// An openTake is what a primary knows of a take that has a lock. The zero value is one whose reply may have been delivered.
-type openTake struct {
+// An openPop is what a primary knows of a pop that has a lock. The zero value is one whose reply may have been delivered.
+type openPop struct {
 	// isHeld says that no primary has released its reply.
 	isHeld bool
 	// isInherited says that it is from an earlier epoch, and has not been released in this one.
@@ -35,29 +35,29 @@ type openTake struct {
 	age time.Duration
 }
 
-func (l *leader) openTake(lock *twophase.Lock) *openTake {
-	if l.takes[lock] == nil {
-		if l.takes == nil {
-			l.takes = map[*twophase.Lock]*openTake{}
+func (l *leader) openPop(lock *twophase.Lock) *openPop {
+	if l.pops[lock] == nil {
+		if l.pops == nil {
+			l.pops = map[*twophase.Lock]*openPop{}
 		}
-		l.takes[lock] = new(openTake)
+		l.pops[lock] = new(openPop)
 	}
-	return l.takes[lock]
+	return l.pops[lock]
 }
 
-// noteApplied follows each entry. It returns the lock of the take that the entry is or repeats, if there is one.
+// noteApplied follows each entry. It returns the lock of the pop that the entry is or repeats, if there is one.
 func (r *partition) noteApplied(c *runningCall) *twophase.Lock {
 	l, step := r.lead, c.call.Step
 	switch {
 	case l == nil && c.Request == nil && len(r.inflight.offers) == 0:
 	case l != nil && c.entry.Seq == r.Marker():
-		r.inheritTakes()
+		r.inheritPops()
 	case step != nil && step.Kind == twophase.Finish:
 		r.endOffers(step)
-	case isCommand(c.call) && (c.call.Take != nil || requestid.IsProvisional(c.call.RequestID)):
-		lock := r.host.Machine.Blocks(r.id).LockOfTake(&c.call.Call)
-		if lock != nil && l != nil && c.entry.Seq > r.Marker() && l.takes[lock] == nil {
-			l.openTake(lock).isHeld = true
+	case isCommand(c.call) && (c.call.PopName != nil || requestid.IsProvisional(c.call.RequestID)):
+		lock := r.host.Machine.Blocks(r.id).LockOfPop(&c.call.Call)
+		if lock != nil && l != nil && c.entry.Seq > r.Marker() && l.pops[lock] == nil {
+			l.openPop(lock).isHeld = true
 			r.Watch()
 		}
 		return lock
@@ -65,30 +65,30 @@ func (r *partition) noteApplied(c *runningCall) *twophase.Lock {
 	return nil
 }
 
-// precedeVerdict is told of an owner's Finish before it is logged. A take that was delivered
+// precedeVerdict is told of an owner's Finish before it is logged. A pop that was delivered
 // proves that those under it were, though their verdicts may have been lost with the last primary.
 func (r *partition) precedeVerdict(verdict *twophase.Step) {
 	records := r.host.Machine.Blocks(r.id)
 	lock := records.LockOf(verdict)
-	if lock == nil || !lock.IsTake {
+	if lock == nil || !lock.IsPop {
 		return
 	}
 	for _, earlier := range records.Under(lock) {
-		if take := r.lead.openTake(earlier); verdict.Commit && take.verdictAt <= r.Applied() {
+		if pop := r.lead.openPop(earlier); verdict.Commit && pop.verdictAt <= r.Applied() {
 			r.noteDelivered(earlier)
 			r.proposeVerdict(earlier, true)
 		}
 	}
-	take := r.lead.openTake(lock)
-	if verdict.Commit && !take.isHeld {
+	pop := r.lead.openPop(lock)
+	if verdict.Commit && !pop.isHeld {
 		r.noteDelivered(lock)
 	}
-	take.isDropped = !verdict.Commit && !take.isDelivered
-	take.verdictAt = r.End().Seq + 1
+	pop.isDropped = !verdict.Commit && !pop.isDelivered
+	pop.verdictAt = r.End().Seq + 1
 }
 
 func (r *partition) noteDelivered(lock *twophase.Lock) {
-	r.lead.openTake(lock).isDelivered = true
+	r.lead.openPop(lock).isDelivered = true
 	if o := r.inflight.offerOf(lock); o != nil {
 		o.isDelivered = true
 	}
@@ -102,7 +102,7 @@ func (r *partition) holdsReply(lock *twophase.Lock) bool {
 
 // proposeVerdict makes no request of it, since that could be started again in an epoch in which it no longer holds.
 func (r *partition) proposeVerdict(lock *twophase.Lock, runs bool) {
-	h, verdict := r.host, twophase.FinishOfTake(lock.Attempt, lock.Slot, runs)
+	h, verdict := r.host, twophase.FinishOfPop(lock.Attempt, lock.Slot, runs)
 	verdict.Swept = true
 	p := pending{Request: &call.Request{Partition: r.id, Write: true, Payload: verdict.AppendPayload(nil, nil)}, arrived: h.now}
 	c := h.callOf(p.Request)
@@ -115,60 +115,60 @@ func (r *partition) proposeVerdict(lock *twophase.Lock, runs bool) {
 		r.Propose(c.Grant)
 	}
 	p.at = r.Propose(p.Payload)
-	if r.lead.openTake(lock).verdictAt = p.at.Seq; !runs {
+	if r.lead.openPop(lock).verdictAt = p.at.Seq; !runs {
 		r.lead.lastWithdrawal = p.at.Seq
 	}
 	r.admission.noteStep(&p)
 }
 
-// tickTakes reports whether anything is left to time.
-func (r *partition) tickTakes() bool {
+// tickPops reports whether anything is left to time.
+func (r *partition) tickPops() bool {
 	r.tickOffers()
 	l, h := r.lead, r.host
-	if l == nil || len(l.takes) == 0 || r.Busy() {
+	if l == nil || len(l.pops) == 0 || r.Busy() {
 		return false
 	}
 	if !r.MayPropose() || !r.HasWorkingQuorum() || r.running != nil {
 		return true
 	}
 	records, stale := h.Machine.Blocks(r.id), 0
-	maps.DeleteFunc(l.takes, func(lock *twophase.Lock, _ *openTake) bool { return !records.Has(lock) })
-	for _, take := range l.takes {
+	maps.DeleteFunc(l.pops, func(lock *twophase.Lock, _ *openPop) bool { return !records.Has(lock) })
+	for _, pop := range l.pops {
 		if r.Serving() {
-			take.age += h.tuning.Tick
+			pop.age += h.tuning.Tick
 		}
-		if take.age >= staleAge && take.verdictAt <= r.Applied() {
+		if pop.age >= staleAge && pop.verdictAt <= r.Applied() {
 			stale++
 		}
 	}
-	isOpen := func(lock *twophase.Lock) bool { return l.openTake(lock).verdictAt <= r.Applied() }
+	isOpen := func(lock *twophase.Lock) bool { return l.openPop(lock).verdictAt <= r.Applied() }
 	for _, lock := range records.Locks() {
-		if !lock.IsTake || !isOpen(lock) {
+		if !lock.IsPop || !isOpen(lock) {
 			continue
 		}
-		take := l.openTake(lock)
-		take.isHeld = take.isHeld || take.isInherited && r.ProvesHeld(lock.Version)
-		switch isSpare := take.age >= staleAge && stale > mostStale; {
-		case r.holdsReply(lock) && take.verdictAt == 0:
-		case take.isHeld:
+		pop := l.openPop(lock)
+		pop.isHeld = pop.isHeld || pop.isInherited && r.ProvesHeld(lock.Version)
+		switch isSpare := pop.age >= staleAge && stale > mostStale; {
+		case r.holdsReply(lock) && pop.verdictAt == 0:
+		case pop.isHeld:
 			r.proposeVerdict(lock, false)
-		case r.Serving() && (isSpare || take.age >= wantedPatience && r.isWanted(lock)) && !slices.ContainsFunc(records.Under(lock), isOpen):
+		case r.Serving() && (isSpare || pop.age >= wantedPatience && r.isWanted(lock)) && !slices.ContainsFunc(records.Under(lock), isOpen):
 			stale--
-			h.stats.TakesSwept++
-			r.admission.dismissTakesOf(lock)
+			h.stats.PopsSwept++
+			r.admission.dismissPopsOf(lock)
 			r.proposeVerdict(lock, true)
 		}
 	}
 	return true
 }
 
-// IsStale reports whether a take's owner has been silent for so long that no verdict is to be expected.
+// IsStale reports whether a pop's owner has been silent for so long that no verdict is to be expected.
 func (h *Host) IsStale(id clustermap.PartitionID, lock *twophase.Lock) bool {
 	r := h.partition(id)
-	return r != nil && r.lead != nil && r.lead.takes[lock] != nil && r.lead.takes[lock].age >= staleAge
+	return r != nil && r.lead != nil && r.lead.pops[lock] != nil && r.lead.pops[lock].age >= staleAge
 }
 
-// isWanted reports whether a take holds up some request.
+// isWanted reports whether a pop holds up some request.
 func (r *partition) isWanted(lock *twophase.Lock) bool {
 	return r.admission.waitsFor(lock) || slices.ContainsFunc(r.host.Machine.Blocks(r.id).Over(lock), func(later *twophase.Lock) bool {
 		return r.holdsReply(later) || r.admission.waitsFor(later)
@@ -191,12 +191,12 @@ func (a *admission) waitsFor(lock *twophase.Lock) bool {
 	})
 }
 
-// dismissTakesOf refuses the waiting takes of a gateway that has fallen silent about one.
+// dismissPopsOf refuses the waiting pops of a gateway that has fallen silent about one.
 // If it hangs, each would hold its key in turn. If not, it sends them again.
-func (a *admission) dismissTakesOf(lock *twophase.Lock) {
+func (a *admission) dismissPopsOf(lock *twophase.Lock) {
 	process := requestid.ProcessOf(lock.Attempt)
 	dismiss := func(request *call.Request) bool {
-		isTheirs := requestid.IsProvisional(request.Take) && bytes.Equal(requestid.ProcessOf(request.Take), process)
+		isTheirs := requestid.IsProvisional(request.PopName) && bytes.Equal(requestid.ProcessOf(request.PopName), process)
 		return isTheirs && !request.Abandoned.Swap(true)
 	}
 	for _, o := range a.replica.inflight.offers {
@@ -216,27 +216,27 @@ func (a *admission) dismissTakesOf(lock *twophase.Lock) {
 	}
 }
 
-// inheritTakes follows the applying of the marker. The mark must cover what any earlier primary may have released, before it is passed on.
-func (r *partition) inheritTakes() {
+// inheritPops follows the applying of the marker. The mark must cover what any earlier primary may have released, before it is passed on.
+func (r *partition) inheritPops() {
 	l := r.lead
 	r.InheritReleases()
 	for _, lock := range r.host.Machine.Blocks(r.id).Locks() {
-		if lock.IsTake {
-			l.openTake(lock).isInherited = true
-			r.AnnounceReleases(replica.TakeSet{UpTo: lock.Version})
+		if lock.IsPop {
+			l.openPop(lock).isInherited = true
+			r.AnnounceReleases(replica.PopSet{UpTo: lock.Version})
 		}
 	}
 }
 
-// setOfOnly returns a set with some open takes, and no other that is open. It may have those that have ended, which keeps it short.
-func (r *partition) setOfOnly(versions []uint64) replica.TakeSet {
+// setOfOnly returns a set with some open pops, and no other that is open. It may have those that have ended, which keeps it short.
+func (r *partition) setOfOnly(versions []uint64) replica.PopSet {
 	slices.Sort(versions)
-	set := replica.TakeSet{UpTo: versions[len(versions)-1]}
+	set := replica.PopSet{UpTo: versions[len(versions)-1]}
 	if r.LoggedLevel() < clustermap.Level6 { // release 0.4 can't read exceptions
 		return set
 	}
 	for _, lock := range r.host.Machine.Blocks(r.id).Locks() {
-		if _, isGiven := slices.BinarySearch(versions, lock.Version); lock.IsTake && !isGiven && lock.Version < set.UpTo {
+		if _, isGiven := slices.BinarySearch(versions, lock.Version); lock.IsPop && !isGiven && lock.Version < set.UpTo {
 			set.Except = append(set.Except, lock.Version)
 		}
 	}

@@ -76,7 +76,7 @@ func (a *admission) mayBeAwaited(p *pending) bool {
 	records := a.replica.host.Machine.Blocks(a.replica.id)
 	return settles(p.Request) || slices.ContainsFunc(a.waiters.unchecked, func(l *line) bool {
 		lock := records.LockOn([]byte(l.key))
-		return l.awake > 0 && lock != nil && !lock.IsTake
+		return l.awake > 0 && lock != nil && !lock.IsPop
 	})
 }
 
@@ -154,7 +154,7 @@ func (a *admission) advance(mayLock bool) {
 		k := ws.due[i]
 		k.isDue = false
 		a.settle(k)
-		if len(k.woken) > 0 && k.woken[0].state == woken && (mayLock || k.woken[0].Take == nil) {
+		if len(k.woken) > 0 && k.woken[0].state == woken && (mayLock || k.woken[0].PopName == nil) {
 			a.startWaiter(k.woken[0]) // which makes the cluster due again, unless it is held
 		}
 	}

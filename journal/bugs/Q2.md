@@ -13,7 +13,7 @@ The primary now [holds each reply](../released-replies.md) until its owner has a
 A released take stays open for as long as nobody wants its key.
 
 **Third fix.** A tester found that the backups heard of a release while the gateway was still being asked, and by one number for all keys. So the pop of a gateway that had long been silent ran if its primary died.
-They now hear of each take by name, once its gateway has answered (`replica/takeset.go`). The gateway is asked again meanwhile, so that its last word is still only one round trip before its reply.
+They now hear of each take by name, once its gateway has answered (`replica/popset.go`). The gateway is asked again meanwhile, so that its last word is still only one round trip before its reply.
 
 That was first written in 84a6cbcf, and set aside for want of a tester. Its review found no way to deliver a job twice: a mark only grows, a successor adds every open take to it, and no reply leaves before a quorum's mark has that take.
 It found one fault. The gateway's silence was summed over both questions, so one that needed half a second for each would never have had a key that others wanted.

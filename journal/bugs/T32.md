@@ -7,7 +7,7 @@ Killing only the gateway did not show it, since a verdict usually leaves before 
 
 **Cause.** The fix of T29 dropped a [provisional take](../provisional-pops.md) that had no verdict within a second of the cut. The cluster runs such a take, because its reply may have been delivered. For the same reason a backup could have a client's later write without its earlier one.
 
-**Fix.** A backup asks each primary for its open takes (`VerbTakes`), and follows the log until those are decided. Where no verdict can be had, the take runs, as it would had the cluster crashed at that instant. That is at an archive's end, or when a partition stays away for 90 s.
+**Fix.** A backup asks each primary for its open takes (`VerbPops`), and follows the log until those are decided. Where no verdict can be had, the take runs, as it would had the cluster crashed at that instant. That is at an archive's end, or when a partition stays away for 90 s.
 
 **Cost.** A backup within a minute after such a failure waits for the rest of that minute. Others no longer wait a second.
 
@@ -26,4 +26,4 @@ In the first run a restore must not have the job, or it would undo an acknowledg
 
 **Still open.** A new primary that has yet to apply its first entry names all its pops, and so does one that has been deposed during the cut. The cut could note the former again once it has.
 
-**Tests.** `TestPopUnderWayAtACutCountsOnlyIfItIsConfirmed`, `TestArchiveThatEndsBeforeAVerdictHasTheAcknowledgedWrite`, `TestArchiveThatEndsBeforeASilentGatewaysPopIsWithdrawnHasTheJob`, `TestStackAtACutRunsAsFarAsItCanHaveBeenDelivered`, `serve/endtakes_test.go`.
+**Tests.** `TestPopUnderWayAtACutCountsOnlyIfItIsConfirmed`, `TestArchiveThatEndsBeforeAVerdictHasTheAcknowledgedWrite`, `TestArchiveThatEndsBeforeASilentGatewaysPopIsWithdrawnHasTheJob`, `TestStackAtACutRunsAsFarAsItCanHaveBeenDelivered`, `serve/cuts_test.go`.

@@ -50,7 +50,7 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 	if call.RequestID != nil {
 		call.Commands[0].RequestID = call.RequestID
 	}
-	t.takes, t.isAwaited = taking.Takes, taking.Takes && (!t.isPlain || c.take.isPatient())
+	t.takes, t.isAwaited = taking.Takes, taking.Takes && (!t.isPlain || c.pop.isPatient())
 	t.machine = coordinator.New((*host)(t), coordinator.Request{
 		Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.mode == forwarded,
 		Crossings: &c.client.identity.crossings, Lines: &c.client.lines, Interpreter: scripts, PopsAgain: c.popsAgain, Referral: c.referral,

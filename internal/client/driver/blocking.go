@@ -43,9 +43,9 @@ type blockingPop struct {
 	// grace is how long it may go on finding out what it has taken, once its context has ended.
 	grace time.Duration
 
-	take         *Take      // may be nil
-	gate         func()     // may be nil
-	place        *linePlace // may be nil
+	pop          *ProvisionalPop // may be nil
+	gate         func()          // may be nil
+	place        *linePlace      // may be nil
 	id           []byte
 	isFirstRound bool
 	doubtful     bool // a round under id may have popped
@@ -56,7 +56,7 @@ type blockingPop struct {
 func (c Caller) Block(ctx context.Context, cmd *command.Command, began time.Time) (Reply, error) {
 	timeout, _ := cmd.Timeout() // a node reports a bad one
 	b := &blockingPop{client: c.client, Command: cmd, began: began.Sub(processStart), grace: c.client.options.Timeout, id: cmd.RequestID}
-	b.deadline, b.take, b.gate, b.waiting = b.began+timeout, c.take, c.gate, cmp.Or(c.waiting, context.Background())
+	b.deadline, b.pop, b.gate, b.waiting = b.began+timeout, c.pop, c.gate, cmp.Or(c.waiting, context.Background())
 	if c.mode == forwarded { // nobody waits for the outcome
 		b.grace = longestRun
 	}
@@ -116,7 +116,7 @@ func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 			break
 		}
 		if !b.doubtful && !b.hasCallersID() {
-			b.id = b.take.name(b.Key, b.client.newID(b.Key))
+			b.id = b.pop.name(b.Key, b.client.newID(b.Key))
 		}
 		sentAt := now()
 		reply, err := b.round(ctx, turns.WaitOneRound, b.Key, b.wrapped(b.id, b.Args))
@@ -210,14 +210,14 @@ func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte
 	for _, arg := range args {
 		wire = resp.AppendArgument(wire, arg)
 	}
-	return b.client.park(ctx, b.waiting, b.place, b.take, key, wire)
+	return b.client.park(ctx, b.waiting, b.place, b.pop, key, wire)
 }
 
 // withdraw keeps the rounds in doubt from ever running, and then returns a null. If one has run, it returns
 // that one's reply. It must not send the command before it knows, or that would take what has been pushed since.
 func (b *blockingPop) withdraw(ctx context.Context) (Reply, error) {
 	if errors.Is(context.Cause(ctx), ErrHungUp) { // the partition will not wait for the fence
-		b.client.Conclude(b.take, false)
+		b.client.Conclude(b.pop, false)
 	}
 	ctx, stop := context.WithTimeoutCause(context.WithoutCancel(ctx), b.grace, ErrHungUp)
 	defer stop()

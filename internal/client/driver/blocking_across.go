@@ -216,7 +216,7 @@ func (b *blockingPop) popFrom(ctx context.Context, from *source) (reply Reply, e
 	}
 	ctx, stop := b.withGrace(ctx)
 	defer stop()
-	if reply, err = caller.Taking(b.take).Do(ctx, from.args); err == nil && reply.IsNull() {
+	if reply, err = caller.ForPop(b.pop).Do(ctx, from.args); err == nil && reply.IsNull() {
 		return nil, errNothingYet
 	}
 	return reply, b.namingSource(from, err)

@@ -77,7 +77,7 @@ func (c *clusterClock) readingDue(now instant) bool {
 
 // makeID gives the request an ID of the client's own.
 func (r *request) makeID(ids *requestid.Generator, dating dating) {
-	r.id, r.idKind, r.dating = r.take.name(r.key, ids.Append(r.id[:0], dating.Dating)), ownID, dating
+	r.id, r.idKind, r.dating = r.pop.name(r.key, ids.Append(r.id[:0], dating.Dating)), ownID, dating
 }
 
 // mayRedate reports whether the request may get another ID. After an attempt that

@@ -115,7 +115,7 @@ func (q *partitionQueue) isAwaited(r *request, now instant) bool {
 // mayOutlastTimeout reports whether a request may still be sent when it is overdue. In an outage,
 // a gateway's client must learn of the doubt before it repeats the write, unless all that it would repeat are takes.
 func (q *partitionQueue) mayOutlastTimeout(r *request, now instant) bool {
-	return now-r.submitted <= q.client.options.Timeout+longestRun && (!r.mayBeRepeatedBlindly() || r.take.isPatient())
+	return now-r.submitted <= q.client.options.Timeout+longestRun && (!r.mayBeRepeatedBlindly() || r.pop.isPatient())
 }
 
 // cancelOverdue asks a node to refuse a gateway's overdue write, whose client has no ID by which to resolve a doubt. It reports
@@ -194,7 +194,7 @@ func (q *partitionQueue) dropCancelled(now instant) {
 }
 
 func (q *partitionQueue) dropCancelledRequest(r *request, now instant) {
-	if r.mayBeRepeatedBlindly() && r.take == nil && q.cancelOverdue(r, now) { // if its node refuses it, a resend may run
+	if r.mayBeRepeatedBlindly() && r.pop == nil && q.cancelOverdue(r, now) { // if its node refuses it, a resend may run
 		q.abortFrom(r, errOutOfTurn, false)
 	} else {
 		q.endCancelled(r, now)

@@ -106,8 +106,8 @@ func TestGatewayTellsOfAPopInDoubtBeforeItsClientSendsItAgain(t *testing.T) {
 
 func TestGatewayAsksForATakeInDoubtWhileItsClientCanWait(t *testing.T) {
 	f := newFakeCluster(t)
-	c, take := f.client(Options{QuietAfter: time.Hour}), &Take{Impatient: new(atomic.Bool)}
-	popped := send(t, c.Stream().InTurn(firstTurn()).Taking(take), "LPOP", "k")
+	c, take := f.client(Options{QuietAfter: time.Hour}), &ProvisionalPop{Impatient: new(atomic.Bool)}
+	popped := send(t, c.Stream().InTurn(firstTurn()).ForPop(take), "LPOP", "k")
 	pop := f.nodes[0].expect("LPOP k")
 	age(c, 2*patience)
 	pop.reply("-UNKNOWN")

@@ -103,7 +103,7 @@ func (c *conn) receiveEarly(tag int, reply turns.EarlyReply) {
 			return false
 		}
 		r := c.owed.at(tag).request
-		isKept := r.take.noteEarly(pop)
+		isKept := r.pop.noteEarly(pop)
 		c.forget(r)
 		c.conclude(r, body, nil)
 		return isKept

@@ -19,7 +19,7 @@ func (r *request) needsPreflight() bool {
 // On a busy list the read would have to wait for the whole stack. The pop is safe either way: in an outage it waits instead of being refused.
 func (q *partitionQueue) sparesPreflight(r *request, now instant) bool {
 	primary := q.client.conns[q.client.router.primary(q.partition)]
-	return r.take.isProvisional() && primary != nil && now < primary.releasesUntil
+	return r.pop.isProvisional() && primary != nil && now < primary.releasesUntil
 }
 
 // insertPreflight puts a preflight before the queue's next request. The two share their time, and end together.

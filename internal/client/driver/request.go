@@ -159,8 +159,8 @@ type origin struct {
 	sender string
 	// neverWaits has blocking commands run as they would in a block. It marks the parts of a blocking command.
 	neverWaits bool
-	// take may be nil.
-	take *Take
+	// pop may be nil.
+	pop *ProvisionalPop
 }
 
 // ordering is what a stream's request must wait for, and what must wait for it.

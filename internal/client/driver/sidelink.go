@@ -47,7 +47,7 @@ func (c *Client) parkLinkTo(address string) *duplex.Link {
 // park runs a command that may wait at a key's primary. If ctx ends first, it has the node
 // end the command, and still waits for the outcome, until that primary is replaced.
 // If waiting ends, the command times out where it stands in line. It is cancelled only if its node does not see to that.
-func (c *Client) park(ctx, waiting context.Context, place *linePlace, take *Take, key, wire []byte) (Reply, error) {
+func (c *Client) park(ctx, waiting context.Context, place *linePlace, provisional *ProvisionalPop, key, wire []byte) (Reply, error) {
 	b := c.enterWaitSite(key)
 	defer c.leaveWaitSite(b)
 	type outcome struct {
@@ -69,11 +69,11 @@ func (c *Client) park(ctx, waiting context.Context, place *linePlace, take *Take
 					return false
 				}
 				reply := Reply(body).Clone()
-				if take.noteEarly(pop) && take.Deliver != nil {
-					take.Deliver(reply)
+				if provisional.noteEarly(pop) && provisional.Deliver != nil {
+					provisional.Deliver(reply)
 				}
 				answered <- outcome{reply: reply}
-				return take != nil
+				return provisional != nil
 			})
 		} else if !isAnswered.Load() {
 			answer(outcome{reply: Reply(frame).Clone(), err: err})

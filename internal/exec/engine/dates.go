@@ -50,7 +50,7 @@ func (e *Engine) outcomeOf(c *call.Call, p *values.Partition, now int64) idtable
 	if c.RequestID == nil {
 		return idtable.New
 	}
-	if p.Blocks().LockOfTake(&c.Call) != nil {
+	if p.Blocks().LockOfPop(&c.Call) != nil {
 		return idtable.Stored
 	}
 	outcome, _, err := e.lookUp(p, e.requestsOf(c, p.Settings().Level), now)

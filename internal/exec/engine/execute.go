@@ -15,7 +15,7 @@ const errConflict command.Error = "CONFLICT the key is not at the version that I
 
 // executeInGrant is execute for an entry. It sets overGrant, and leaves no output, if the grant does not cover the call.
 func (x *execution) executeInGrant(c *call.Call) (settled bool) {
-	if c.Take != nil {
+	if c.PopName != nil {
 		settled = x.executeProvisionally(c)
 	} else {
 		settled = x.execute(c)

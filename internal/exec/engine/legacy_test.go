@@ -16,9 +16,9 @@ func TestStackedPopFindsAnExpiredKeyOnlyBelowLevel6(t *testing.T) {
 	for level, findsIt := range map[clustermap.Level]bool{clustermap.Level5: true, clustermap.Level6: false} {
 		n := newSteppingNodeAt(t, level)
 		n.take(nil, "RPUSH q a b c; RPUSH {q}old stale; PEXPIRE {q}old 50")
-		n.take(n.newTakeName(), "LPOP q")
+		n.take(n.newPopName(), "LPOP q")
 		n.now += 100
-		if reply := n.offer(n.newTakeName(), "BLPOP {q}old q 0"); strings.Contains(reply, "stale") != findsIt {
+		if reply := n.offer(n.newPopName(), "BLPOP {q}old q 0"); strings.Contains(reply, "stale") != findsIt {
 			t.Errorf("at level %d the second pop replied %q", level, reply)
 		}
 	}

@@ -76,8 +76,8 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 	if err != nil {
 		return err
 	}
-	if lock := p.Blocks().LockOfTake(&c.Call); lock != nil {
-		x.repeatTake(c, lock)
+	if lock := p.Blocks().LockOfPop(&c.Call); lock != nil {
+		x.repeatPop(c, lock)
 		return nil
 	}
 	if outcome == idtable.New && watchesID(c) {

@@ -183,8 +183,8 @@ func (x *execution) finishShare() error {
 		}
 		defer x.out.Discard()
 	}
-	if x.tx.SetBlocks(blocks.WithoutLock(lock)); lock.IsTake {
-		return x.endTake(lock)
+	if x.tx.SetBlocks(blocks.WithoutLock(lock)); lock.IsPop {
+		return x.endPop(lock)
 	}
 	return nil
 }

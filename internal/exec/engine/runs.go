@@ -57,7 +57,7 @@ func (e *Engine) runLength(p *values.Partition, entries []call.Committed) int {
 	commands := 0
 	for length, next := range entries {
 		c := next.Call
-		if !isShort(c) || e.readsOldID(p, c) || p.Blocks().LockOfTake(&c.Call) != nil || commands >= mostRunCommands {
+		if !isShort(c) || e.readsOldID(p, c) || p.Blocks().LockOfPop(&c.Call) != nil || commands >= mostRunCommands {
 			return length
 		}
 		key := entries[0].Call.Commands[0].Key
@@ -73,7 +73,7 @@ func (e *Engine) runLength(p *values.Partition, entries []call.Committed) int {
 
 // isShort reports whether a call is an ordinary one that is likely to end at once.
 func isShort(c *call.Call) bool {
-	return decodesQuickly(c) && c.Step == nil && c.Take == nil && len(c.Commands) > 0 && len(c.Streaming) == 0
+	return decodesQuickly(c) && c.Step == nil && c.PopName == nil && len(c.Commands) > 0 && len(c.Streaming) == 0
 }
 
 // applyEntries is the coroutine's body. It takes back an entry that does not simply end, and leaves that to Apply.

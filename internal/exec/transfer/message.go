@@ -49,8 +49,8 @@ const (
 	VerbRun
 	// VerbPlace asks for the number of the batch that the partition awaits in the present restore.
 	VerbPlace
-	// VerbTakes asks which provisional takes lack a verdict, and at which position.
-	VerbTakes
+	// VerbPops asks which provisional pops lack a verdict, and at which position.
+	VerbPops
 )
 
 // hasPayloads reports whether a request has Batches, and hasPositions whether it has Reader, Hold and After.
@@ -121,7 +121,7 @@ func DecodeRequest(frame []byte) (Request, error) {
 			in.Fail()
 		}
 	}
-	if r.Verb < VerbCount || r.Verb == verbExport || r.Verb > VerbTakes || r.Verb.hasPayloads() != (len(r.Batches) > 0) {
+	if r.Verb < VerbCount || r.Verb == verbExport || r.Verb > VerbPops || r.Verb.hasPayloads() != (len(r.Batches) > 0) {
 		in.Fail()
 	}
 	return r, in.Err()
@@ -147,18 +147,18 @@ type Reply struct {
 	// Number is the one that the verb asks for. A time is in Unix milliseconds.
 	Number int64
 	// Reason explains an outcome other than Done. After VerbRun is Done it has a digit for each reply: 0 for zero, or else 1.
-	// After VerbTakes it has a word for each take. After VerbRelease, see [NamesTakes].
+	// After VerbPops it has a word for each pop. After VerbRelease, see [NamesPops].
 	Reason string
-	// Ends answers VerbEnds, VerbRelease and VerbTakes.
+	// Ends answers VerbEnds, VerbRelease and VerbPops.
 	Ends []clustermap.LogPosition
 }
 
-// NamesTakes is the Number of a reply to VerbRelease whose Reason names the open takes that may have been delivered by the cut's instant.
+// NamesPops is the Number of a reply to VerbRelease whose Reason names the open pops that may have been delivered by the cut's instant.
 // It needs clustermap.Level6.
-const NamesTakes = 1
+const NamesPops = 1
 
-// NameOfTake returns the word for a take in such a reply, or with a nil lock that for all of a partition's. Archives store these.
-func NameOfTake(p clustermap.PartitionID, lock *twophase.Lock) string {
+// NameOfPop returns the word for a pop in such a reply, or with a nil lock that for all of a partition's. Archives store these.
+func NameOfPop(p clustermap.PartitionID, lock *twophase.Lock) string {
 	if lock == nil {
 		return fmt.Sprintf("%d/*", p)
 	}

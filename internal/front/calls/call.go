@@ -32,9 +32,9 @@ type Call struct {
 	Then func(*Call)
 	// Resume sends on a call that has not been let Pass, or finishes it with the refusal. Submit needs none.
 	Resume func(refusal error)
-	// Verdict is set by a handler that makes the call a provisional take, as Provisional asks.
+	// Verdict is set by a handler that makes the call a provisional pop, as Provisional asks.
 	Verdict func(delivered bool)
-	accept  func() // see NewTaker
+	accept  func() // see NewPopOwner
 	// Each of these may be nil. GiveUp answers a call that has expired, if no backend or Forwarder has it.
 	// Refused is told if the call's reply is a refusal, and Released when that has been sent or thrown away.
 	GiveUp, Refused, Released func()

@@ -50,7 +50,7 @@ func (c *Conn) describe(op *Call, parsed *command.Command) {
 	if spec.Is(command.ReturnsRange) {
 		op.PageBytes = parsed.MostPageBytes()
 	}
-	if op.Takes && parsed.IsRevocable() && (!parsed.NamesTake || !parsed.SpansSlots()) {
+	if op.Takes && parsed.IsRevocable() && (!parsed.NamesPop || !parsed.SpansSlots()) {
 		op.NotePop(parsed)
 	}
 }

@@ -58,5 +58,5 @@ func (h *handler) runAtomically(op *conn.Call, payload, firstKey []byte) {
 			op.Answer(op.Reply.Body)
 		}
 	}
-	h.across = across{op, h.stream.InTurn(op.Turn).Taking(h.takeOf(op)).ForwardAcross(h.conn.Waiting(), h.relay(op), call, h.shard.interpret)}
+	h.across = across{op, h.stream.InTurn(op.Turn).ForPop(h.popOf(op)).ForwardAcross(h.conn.Waiting(), h.relay(op), call, h.shard.interpret)}
 }

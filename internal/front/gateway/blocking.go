@@ -18,14 +18,14 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 	if !op.Span(true) {
 		return
 	}
-	take, isDelivered := h.takeOf(op), false
-	if take != nil {
-		take.Deliver = func(reply driver.Reply) {
+	provisional, isDelivered := h.popOf(op), false
+	if provisional != nil {
+		provisional.Deliver = func(reply driver.Reply) {
 			isDelivered = true
 			h.postOutcome(op, reply, nil)
 		}
 	}
-	kept, began, caller := parsed.Clone(), time.Now().Add(-h.conn.TimeInDoubt()), h.client.InTurn(call.Turn{}).Taking(take)
+	kept, began, caller := parsed.Clone(), time.Now().Add(-h.conn.TimeInDoubt()), h.client.InTurn(call.Turn{}).ForPop(provisional)
 	ctx, end := context.WithCancelCause(context.Background())
 	giveUp := func() {
 		if h.conn.HasLeft() {

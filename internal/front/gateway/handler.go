@@ -133,23 +133,23 @@ func (h *handler) Expire(op *conn.Call) bool {
 }
 
 func (h *handler) forward(op *conn.Call, parsed *command.Command, done driver.Receiver) {
-	stream := h.stream.InTurn(op.Turn).Taking(h.takeOf(op))
+	stream := h.stream.InTurn(op.Turn).ForPop(h.popOf(op))
 	if op.Then == nil { // the reply is the client's, and not for a WATCH
 		stream = stream.InPieces()
 	}
 	stream.Forward(h.conn.Waiting(), done, parsed, op.Slot)
 }
 
-// takeOf returns nil unless a call removes data for a client without a request ID.
-func (h *handler) takeOf(op *conn.Call) *driver.Take {
+// popOf returns nil unless a call removes data for a client without a request ID.
+func (h *handler) popOf(op *conn.Call) *driver.ProvisionalPop {
 	if !op.Removes {
 		return nil
 	}
-	take, client := &driver.Take{Provisional: op.Provisional, Impatient: &op.Impatient}, h.client
+	pop, client := &driver.ProvisionalPop{Provisional: op.Provisional, Impatient: &op.Impatient}, h.client
 	if op.Provisional {
-		op.Verdict = func(delivered bool) { client.Conclude(take, delivered) }
+		op.Verdict = func(delivered bool) { client.Conclude(pop, delivered) }
 	}
-	return take
+	return pop
 }
 
 // Cancel implements calls.Forwarder.
@@ -199,7 +199,7 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 		commands = append(commands, append(wrappers, queued.Args))
 	}
 	send := func(done driver.Receiver) {
-		h.stream.InTurn(op.Turn).Taking(h.takeOf(op)).InPieces().SendMulti(h.conn.Waiting(), done, commands...)
+		h.stream.InTurn(op.Turn).ForPop(h.popOf(op)).InPieces().SendMulti(h.conn.Waiting(), done, commands...)
 	}
 	if op.Pass(false) {
 		send(h.relay(op))

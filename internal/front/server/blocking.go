@@ -25,7 +25,7 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 func (h *handler) park(op *conn.Call, parsed *command.Command, wait *call.Wait, timeout time.Duration) {
 	if h.routeToKey(op, parsed.Key) && op.ParkAtCore(parsed, wait, timeout) {
 		if wait.Mode != call.WaitToPeek && parsed.IsRevocable() {
-			h.nameTake(op, parsed.RequestID)
+			h.namePop(op, parsed.RequestID)
 		}
 		op.SubmitCommand(parsed)
 	}

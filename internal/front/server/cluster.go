@@ -96,7 +96,7 @@ func (h *handler) role() topology.Role {
 //     and so do two minutes without a request.
 //   - CANCEL number: that command is refused if it is still held. Its own reply tells which.
 //   - EXPIRE number: that command times out now.
-//   - ACCEPT number: the gateway still waits for that provisional take, whose reply the node has offered.
+//   - ACCEPT number: the gateway still waits for that provisional pop, whose reply the node has offered.
 //   - URGE number: that write need not wait for memory for its reply, since the long replies that hold it are fetched later.
 //   - PARK POP|PEEK age limit command: a blocking command waits for up to limit µs, in line as if it had come age µs ago.
 //     Without this, none waits on a tagged connection. POP gives its reply, or OK if it has found nothing and left its

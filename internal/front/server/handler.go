@@ -50,7 +50,7 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 		h.runBlocking(op, parsed)
 	case parsed.HasKey && h.routeToKey(op, parsed.Key), !parsed.HasKey && h.routeAnywhere(op):
 		if op.Takes && parsed.IsRevocable() {
-			h.nameTake(op, parsed.RequestID)
+			h.namePop(op, parsed.RequestID)
 		}
 		op.SubmitCommand(parsed)
 	}
@@ -94,7 +94,7 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 	if hasKey && h.routeToKey(op, key) || !hasKey && h.routeAnywhere(op) {
 		h.conn.WithholdBlockReplies(op)
 		if block.IsRevocable() {
-			h.nameTake(op, block.RequestID())
+			h.namePop(op, block.RequestID())
 		}
 		op.SubmitBlock(block)
 	}

@@ -30,7 +30,7 @@ type Backend interface {
 	IsShared(partition clustermap.PartitionID) bool
 	// Post runs f on the core soon, and never waits. The server reads and closes each [call.Stream] this way.
 	Post(f func())
-	// Conclude takes the verdict on a provisional take to the primary of its slot, whichever node that is. It never waits.
+	// Conclude takes the verdict on a provisional pop to the primary of its slot, whichever node that is. It never waits.
 	Conclude(verdict twophase.Step)
 	// ScanElsewhere returns the neutral reply of a partition's primary, on another node, to the payload of a SCAN.
 	ScanElsewhere(ctx context.Context, partition clustermap.PartitionID, payload []byte) ([]byte, error)
@@ -55,8 +55,8 @@ type Server struct {
 	news    news
 	walks   walks
 	tenure  *tenure
-	// takeNames names the provisional takes of the node's own clients.
-	takeNames *requestid.Generator
+	// popNames names the provisional pops of the node's own clients.
+	popNames *requestid.Generator
 	// unreachedAt maps a node's ID to the time at which a gateway last reported it as out of reach.
 	unreachedAt sync.Map
 	gateways    survey.Gateways
@@ -74,7 +74,7 @@ type Stats struct {
 // New returns a server that does nothing until Serve is called.
 func New(config conn.Config, backend Backend) *Server {
 	s := &Server{backend: backend, news: news{leaving: map[clustermap.PartitionID]bool{}, next: make(chan struct{})}}
-	s.takeNames, s.tenure = requestid.NewGenerator(), newTenure()
+	s.popNames, s.tenure = requestid.NewGenerator(), newTenure()
 	s.Server = conn.NewServer(config, conn.Service{
 		Open:    func(c *conn.Conn) conn.Handler { return &handler{server: s, conn: c} },
 		Info:    s.infoSections,

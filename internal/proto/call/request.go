@@ -39,10 +39,10 @@ type Request struct {
 	Payload       []byte
 	// Call is the core's decoding of Payload. It is nil outside the core.
 	Call *Call
-	// Take, if set, names the request as a provisional take, which needs a verdict. The core clears it if it makes the request final.
-	Take []byte
-	// Taker is set along with Take, and stays.
-	Taker *Taker
+	// PopName, if set, names the request as a provisional pop, which needs a verdict. The core clears it if it makes the request final.
+	PopName []byte
+	// PopOwner is set along with PopName, and stays.
+	PopOwner *PopOwner
 	// Wait is nil unless the request may be parked.
 	Wait *Wait
 	// Owner is for the submitter's use.
@@ -84,16 +84,16 @@ type Request struct {
 	MovedTo clustermap.NodeID
 }
 
-// Offer follows a provisional take's tag on a gateway's link, ahead of its reply. The gateway answers with TALLOW ACCEPT and the tag.
+// Offer follows a provisional pop's tag on a gateway's link, ahead of its reply. The gateway answers with TALLOW ACCEPT and the tag.
 const Offer = ">1\r\n+offer\r\n"
 
-// A Taker reaches the owner of a provisional take. It has either Ask or Withdraw. The core calls its functions, which must not block.
-type Taker struct {
+// A PopOwner reaches the owner of a provisional pop. It has either Ask or Withdraw. The core calls its functions, which must not block.
+type PopOwner struct {
 	// Ask has a gateway say whether it still waits. If it does, accept is run on the core.
 	Ask func(accept func())
 	// SendEarly sends the gateway a reply ahead of the request's end. It is nil for a gateway of release 0.4.
 	SendEarly func(EarlyReply)
-	// Withdraw has this node, which is the owner and no longer the primary, give its verdict against the take.
+	// Withdraw has this node, which is the owner and no longer the primary, give its verdict against the pop.
 	Withdraw func()
 }
 
@@ -165,7 +165,7 @@ type Reply struct {
 	Lateness Lateness
 	// WaitsAgain says that a blocking pop has found nothing, and that this is not its reply yet.
 	WaitsAgain bool
-	// PutOff says that a fenced call has done nothing. It must wait for the answers to its Inquiry, or for the verdicts on the takes before it.
+	// PutOff says that a fenced call has done nothing. It must wait for the answers to its Inquiry, or for the verdicts on the pops before it.
 	PutOff bool
 	// Sequel is set for a blocking read that has found nothing. It is the payload that finds what is added from then on.
 	Sequel []byte

@@ -78,7 +78,7 @@ func (b *Block) Add(c Command) error {
 	b.publishes, b.mayPublish = b.publishes || c.Spec.Is(Publishes) || c.ScriptMayPublish, b.mayPublish || c.MayPublish()
 	b.startsKeyless = b.startsKeyless || b.count == 1 && !c.HasKey
 	b.namesKey = b.namesKey || c.HasKey
-	b.updates = b.updates || c.NamesTake || c.Spec.Is(MayGrow) && c.Changes() && !c.Takes() || c.TakesAndUpdates() || b.publishes
+	b.updates = b.updates || c.NamesPop || c.Spec.Is(MayGrow) && c.Changes() && !c.Takes() || c.TakesAndUpdates() || b.publishes
 	b.taking.Add(&c)
 	b.staging.Add(&c)
 	b.decoded += c.DecodedBytes()

@@ -44,8 +44,8 @@ type Command struct {
 	Strict bool
 	// ScriptMayPublish says that the command may write, and that its script's text does not rule out a message. Only connections know that.
 	ScriptMayPublish bool
-	// NamesTake says likewise that [ScriptTaking.IsRevocable] holds for its script.
-	NamesTake bool
+	// NamesPop says likewise that [ScriptTaking.IsRevocable] holds for its script.
+	NamesPop bool
 	// IsUnheeded says that the script which has called the command drops its reply.
 	IsUnheeded bool
 	// Subscribers is the reply of a logged command that publishes.

@@ -14,9 +14,9 @@ import (
 // A payload is one call, a command or a MULTI block, as the log carries it.
 // Numbers are varints, and "bytes" is a length followed by that many bytes.
 //
-//	payload  | version (1) | flags (1) | take: bytes, if flagged | request ID: bytes, if flagged |
+//	payload  | version (1) | flags (1) | pop: bytes, if flagged | request ID: bytes, if flagged |
 //	         | step header: bytes, if flagged | command or block | subscriber counts, if any |
-//	take     | name |, or from level 6 | 0 (1) | name of the pop that it follows: bytes | name |
+//	pop      | name |, or from level 6 | 0 (1) | name of the pop that it follows: bytes | name |
 //	block    | watches: bytes | count | command ... |
 //	watch    | key: bytes | token |
 //	command  | STRICT's opcode, if so | opcode | 2 × arguments + has version | version, if so | argument: bytes ... |
@@ -48,27 +48,27 @@ const (
 	flagResent
 	flagStep
 	flagMayWait
-	flagTake
+	flagPop
 )
 
 // MarkResent sets [Call.Resent] in a payload.
 func MarkResent(payload []byte) { payload[1] |= byte(flagResent) }
 
-// NameTake returns a copy of a payload in which [Call.Take] is set, and [Call.Follows] unless follows is nil.
-func NameTake(payload, name, follows []byte) []byte {
+// NamePop returns a copy of a payload in which [Call.PopName] is set, and [Call.Follows] unless follows is nil.
+func NamePop(payload, name, follows []byte) []byte {
 	if follows != nil {
 		name = append(wire.AppendBytes([]byte{0}, follows), name...)
 	}
-	named := append(make([]byte, 0, len(payload)+len(name)+maxLengthBytes), payload[0], payload[1]|byte(flagTake))
+	named := append(make([]byte, 0, len(payload)+len(name)+maxLengthBytes), payload[0], payload[1]|byte(flagPop))
 	return append(wire.AppendBytes(named, name), payload[2:]...)
 }
 
-// decodeTake reads what NameTake has added. A name is a request ID, so it never begins with a zero byte.
-func (c *Call) decodeTake(field []byte) {
-	if c.Take = field; len(field) > 0 && field[0] == 0 {
+// decodePopName reads what NamePop has added. A name is a request ID, so it never begins with a zero byte.
+func (c *Call) decodePopName(field []byte) {
+	if c.PopName = field; len(field) > 0 && field[0] == 0 {
 		in := wire.NewReader(field[1:])
 		c.Follows, c.Level = in.Bytes(), clustermap.Level6
-		c.Take = field[len(field)-in.Len():]
+		c.PopName = field[len(field)-in.Len():]
 	}
 }
 
@@ -152,8 +152,8 @@ type Call struct {
 	Streaming []int32
 	// MayWait says that a blocking pop has time left. If it finds nothing, no reply is stored.
 	MayWait bool
-	// Take is the name of a provisional take, and nil for any other call.
-	Take []byte
+	// PopName is the name of a provisional pop, and nil for any other call.
+	PopName []byte
 	// Follows names the provisional pop that its client pipelined just before this one. This one runs only if that one does.
 	Follows []byte
 	// Level is the highest that its commands need.
@@ -230,11 +230,11 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	c.RequestID, c.Watches, c.Commands, c.args = requestID, c.Watches[:0], c.Commands[:0], c.args[:0]
 	c.Streaming, c.Resent = c.Streaming[:0], flags&flagResent != 0
 	c.Level, c.StepHeader, c.MayWait = level0, nil, flags&flagMayWait != 0
-	c.runsScripts, c.Take, c.Follows, c.publishes, c.countsBytes = false, nil, nil, false, 0
+	c.runsScripts, c.PopName, c.Follows, c.publishes, c.countsBytes = false, nil, nil, false, 0
 	c.Inputs, c.inputsBytes = nil, 0
-	if flags&flagTake != 0 {
+	if flags&flagPop != 0 {
 		name := wire.NewReader(payload[2:])
-		c.decodeTake(name.Bytes())
+		c.decodePopName(name.Bytes())
 	}
 	if flags&flagStep != 0 {
 		c.Level, c.StepHeader = stepSpec.Level, in.Bytes()
@@ -314,7 +314,7 @@ func decodeHeader(payload []byte) (flags payloadFlags, requestID []byte, idWatch
 		return 0, nil, 0, rest, false
 	}
 	flags, rest = payloadFlags(payload[1]), wire.NewReader(payload[2:])
-	if flags&flagTake != 0 {
+	if flags&flagPop != 0 {
 		rest.Bytes()
 	}
 	if flags&flagRequestID != 0 {
@@ -324,7 +324,7 @@ func decodeHeader(payload []byte) (flags payloadFlags, requestID []byte, idWatch
 		idWatch = rest.Uint()
 		return flags, requestID, idWatch, rest, idWatch != 0 && flags&(flagRequestID|flagStep) == flagRequestID
 	}
-	return flags, requestID, 0, rest, flags&flagTake == 0 || flags&flagStep == 0
+	return flags, requestID, 0, rest, flags&flagPop == 0 || flags&flagStep == 0
 }
 
 // decodeStart reads what precedes a command's arguments, and returns their number.

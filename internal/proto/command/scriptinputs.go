@@ -91,7 +91,7 @@ func (b *ScriptInputs) AppendTo(payload []byte) []byte {
 // IsFenced reports whether the primary keeps all that must follow the call out of the log, until it has been applied.
 // If its script lacks an answer or meets a limit, other clients' writes then need not be skipped.
 func (c *Call) IsFenced() bool {
-	return c.Take != nil || c.StepHeader != nil || c.Inputs != nil && c.Inputs.Fenced
+	return c.PopName != nil || c.StepHeader != nil || c.Inputs != nil && c.Inputs.Fenced
 }
 
 // WithInputs returns a copy of the call's payload that has other inputs.

@@ -46,7 +46,7 @@ func (t *Taking) Add(c *Command) {
 	t.begun = true
 }
 
-// IsRevocable reports whether the call removes what it returns, and can be a provisional take.
+// IsRevocable reports whether the call removes what it returns, and can be a provisional pop.
 func (t *Taking) IsRevocable() bool { return t.removes && !t.reachesOut }
 
 // IsRevocable is [Taking.IsRevocable] for the command by itself.
@@ -56,7 +56,7 @@ func (c *Command) IsRevocable() bool {
 	case !c.Takes():
 		return false
 	case spec.Is(RunsScript):
-		return c.NamesTake && c.HasKey
+		return c.NamesPop && c.HasKey
 	case spec.Is(ReadsStreams):
 		return c.StreamRead().NoAck
 	default:
@@ -84,7 +84,7 @@ func (t *ScriptTaking) Add(s *Spec) {
 	t.scores = t.scores || s.Is(AddsScores)
 }
 
-// IsRevocable reports whether the script is to be a provisional take. One that adds scores is not, since it may be on a hot board.
+// IsRevocable reports whether the script is to be a provisional pop. One that adds scores is not, since it may be on a hot board.
 func (t *ScriptTaking) IsRevocable() bool { return (t.pops || t.reads && t.deletes) && !t.scores }
 
 // MayRemove reports whether the command may leave one of its keys with less for a pop to find.

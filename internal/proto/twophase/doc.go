@@ -60,9 +60,9 @@
 // the pop's owner, stands in for the pivot, and its Finish is the pop's verdict: it confirms the pop or withdraws it.
 //
 //   - P1: The entry finds the call's reply, changes nothing, and locks its keys. One that finds nothing locks nothing, and one that
-//     publishes or uses other keys is final. A gateway's request ID gets its stored reply only when the pop runs (exec/engine/take.go).
+//     publishes or uses other keys is final. A gateway's request ID gets its stored reply only when the pop runs (exec/engine/pops.go).
 //   - P2: The owner confirms the pop if its client is still there for the reply, and otherwise withdraws it. The verdict is
-//     repeated until it is answered, and bars a pop that it has overtaken (front/calls/takes.go).
+//     repeated until it is answered, and bars a pop that it has overtaken (front/calls/pops.go).
 //   - P3: The primary releases the reply once the owner has answered since the commit, and a quorum of backups has then heard of that pop.
 //     Without a verdict, a pop that no primary can have released is withdrawn. Any other may have been delivered, and runs
 //     when it has held up a request for a second (serve/offers.go, verdicts.go, and repl/replica/releases.go).

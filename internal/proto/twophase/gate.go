@@ -53,8 +53,8 @@ type loggedStep struct {
 type Visitor struct {
 	Call *command.Call
 	Step *Step // nil for any other call
-	// Take is its name, if it is to be logged as a provisional take.
-	Take []byte
+	// PopName is its name, if it is to be logged as a provisional pop.
+	PopName []byte
 	// StackLimit is how many provisional pops may have one of its keys once it has joined them. Below two, it waits for free keys.
 	StackLimit int
 	// WasPutOff says that it has failed to join a stack. It does not try again on the pops that had their locks by then.
@@ -106,8 +106,8 @@ func (v *Visitor) hashes() []uint64 {
 // holder is zero for a call that has no lock of its own.
 func (v *Visitor) holder() holder {
 	switch {
-	case v.Take != nil:
-		return holderOf(v.Take, slotOf(v.Call))
+	case v.PopName != nil:
+		return holderOf(v.PopName, slotOf(v.Call))
 	case v.TakesLock(), v.Step != nil && v.Step.MayLag:
 		return holderOf(v.Step.Attempt, v.Step.Slot)
 	case v.Step == nil && requestid.IsProvisional(v.Call.RequestID): // if that has the lock, it has a stored reply too
@@ -133,7 +133,7 @@ const (
 
 // NoteLogged is told of each step as it is logged.
 func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
-	if v.Take != nil {
+	if v.PopName != nil {
 		g.logged = append(g.logged, loggedStep{seq, v.holder(), v.hashes(), true})
 		return
 	}
@@ -211,7 +211,7 @@ func (g *Gate) Reserve(v *Visitor) {
 // Judge decides whether a call may start.
 func (g *Gate) Judge(records *Records, v *Visitor) Verdict {
 	verdict := g.judgeKeys(records, v)
-	if isOnAllKeys(v.Call) && g.holdsKeyless(records, v) || g.flushWaits && v.isNewTake(records) {
+	if isOnAllKeys(v.Call) && g.holdsKeyless(records, v) || g.flushWaits && v.isNewPop(records) {
 		verdict = Hold
 	}
 	switch {
@@ -288,7 +288,7 @@ func (g *Gate) nextHolders(next []holder, hash uint64, locks []lockedKey) (_ []h
 	for _, held := range locks {
 		next = append(next, held.lock.holder)
 	}
-	applied, isShare := len(next), len(locks) > 0 && !locks[0].lock.IsTake
+	applied, isShare := len(next), len(locks) > 0 && !locks[0].lock.IsPop
 	for i := range g.logged {
 		step := &g.logged[i]
 		switch _, takes := slices.BinarySearch(step.keys, hash); {

@@ -39,13 +39,13 @@ type Lock struct {
 	Writes      bool
 	// Clock is what the share's commands read as the time.
 	Clock int64
-	// IsTake says that it is a provisional take, which has no pivot to ask.
-	IsTake bool
+	// IsPop says that it is a provisional pop, which has no pivot to ask.
+	IsPop bool
 	// Follows names the pop that such a one is stacked on whatever their keys, and may be nil. See command.Call.Follows.
 	Follows []byte
 	// Command is such a one's only command as the payload has it, and nil for a block or a script.
 	Command []byte
-	// Work is what one run of a take costs, in visits.
+	// Work is what one run of a pop costs, in visits.
 	Work int64
 
 	holder holder
@@ -103,12 +103,12 @@ func NewLock(payload []byte, share *command.Call, s *Step, terms Terms) *Lock {
 	}
 	lock := &Lock{
 		Terms: terms, Payload: kept, Attempt: moved(s.Attempt), Slot: s.Slot, Pivot: s.Pivot, Round: s.Round, Writes: share.HasEffect(),
-		IsTake: share.Take != nil, holder: holderOf(s.Attempt, s.Slot), keys: keysOf(share),
+		IsPop: share.PopName != nil, holder: holderOf(s.Attempt, s.Slot), keys: keysOf(share),
 	}
 	if share.Follows != nil {
 		lock.Follows = moved(share.Follows)
 	}
-	if lock.IsTake && !share.IsBlock && !share.Commands[0].Spec.Is(command.RunsScript) {
+	if lock.IsPop && !share.IsBlock && !share.Commands[0].Spec.Is(command.RunsScript) {
 		lock.Command = moved(share.Identity)
 	}
 	lock.Clock = cmp.Or(s.Time, lock.Time())
@@ -209,7 +209,7 @@ func (r *Records) LockOf(s *Step) *Lock {
 	return nil
 }
 
-// Admits reports whether there is room for a lock, and none of its keys is taken. Provisional takes may share keys.
+// Admits reports whether there is room for a lock, and none of its keys is taken. Provisional pops may share keys.
 func (r *Records) Admits(lock *Lock) bool {
 	size := len(lock.Payload)
 	for _, other := range r.Locks() {
@@ -221,7 +221,7 @@ func (r *Records) Admits(lock *Lock) bool {
 	}
 	return hasRoom && !slices.ContainsFunc(lock.keys, func(key lockedKey) bool {
 		other := r.lockOn(key)
-		return other != nil && (!other.IsTake || !lock.IsTake)
+		return other != nil && (!other.IsPop || !lock.IsPop)
 	})
 }
 
@@ -305,7 +305,7 @@ func (r *Records) Append(dst []byte) []byte {
 	for _, l := range r.Locks() {
 		dst = wire.AppendUint(wire.AppendBytes(dst, l.Payload), uint64(l.OwnTime), uint64(l.SetBack), l.Version, l.Seed, l.SeedVersion, uint64(l.DiskBytes))
 		dst = wire.AppendBytes(dst, l.Settings.Append(nil))
-		if l.IsTake {
+		if l.IsPop {
 			dst = wire.AppendUint(dst, uint64(l.Work))
 		}
 	}
@@ -343,8 +343,8 @@ func readLock(in *wire.Reader) (_ *Lock, err error) {
 	terms.Settings, err = clustermap.ParseSettings(in.Bytes())
 	var share command.Call
 	var step Step
-	if err = errors.Join(err, share.Decode(payload)); err == nil && share.Take != nil {
-		lock := NewLock(payload, &share, StepOfTake(&share), terms)
+	if err = errors.Join(err, share.Decode(payload)); err == nil && share.PopName != nil {
+		lock := NewLock(payload, &share, StepOfPop(&share), terms)
 		lock.Work = int64(in.Uint())
 		return lock, nil
 	}

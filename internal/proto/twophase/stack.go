@@ -10,15 +10,15 @@ import (
 	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
-// Provisional takes may lock the same key, and then form a stack (P4). Each has the reply that it gets if those under it run.
+// Provisional pops may lock the same key, and then form a stack (P4). Each has the reply that it gets if those under it run.
 
-// MostStacked bounds a stack, since each take's reply is found by running all that are under it.
+// MostStacked bounds a stack, since each pop's reply is found by running all that are under it.
 const MostStacked = 64
 
 // mostStackWork bounds, for the same reason, a stack's length times its Work. Building it takes half that, or about a commit's time.
 const mostStackWork = 1 << 18
 
-// IsFull reports whether no further take may be stacked on some.
+// IsFull reports whether no further pop may be stacked on some.
 func IsFull(stack []*Lock) bool {
 	var work int64
 	for _, lock := range stack {
@@ -27,9 +27,9 @@ func IsFull(stack []*Lock) bool {
 	return len(stack) >= MostStacked || int64(len(stack))*work > mostStackWork
 }
 
-// LockOfTake returns the lock of a provisional take, given that or any other call under its request ID. It may be nil.
-func (r *Records) LockOfTake(c *command.Call) *Lock {
-	name := c.Take
+// LockOfPop returns the lock of a provisional pop, given that or any other call under its request ID. It may be nil.
+func (r *Records) LockOfPop(c *command.Call) *Lock {
+	name := c.PopName
 	if !r.HasLocks() || c.StepHeader != nil {
 		return nil
 	}
@@ -40,7 +40,7 @@ func (r *Records) LockOfTake(c *command.Call) *Lock {
 	}
 	for key := range c.Keys() {
 		for _, holder := range r.locksOn(keyNamed(key)) {
-			if holder.lock.IsTake && bytes.Equal(holder.lock.Attempt, name) {
+			if holder.lock.IsPop && bytes.Equal(holder.lock.Attempt, name) {
 				return holder.lock
 			}
 		}
@@ -72,7 +72,7 @@ func (r *Records) Followed(lock *Lock) *Lock {
 		return nil
 	}
 	for _, other := range slices.Backward(r.Locks()) {
-		if other.IsTake && other.Version < lock.Version && bytes.Equal(other.Attempt, lock.Follows) {
+		if other.IsPop && other.Version < lock.Version && bytes.Equal(other.Attempt, lock.Follows) {
 			return other
 		}
 	}
@@ -88,7 +88,7 @@ func (r *Records) DirectlyUnder(lock *Lock) iter.Seq[*Lock] {
 		keys := r.value().keys
 		for _, key := range lock.keys {
 			i, _ := slices.BinarySearchFunc(keys, key, compareHolders)
-			if i > 0 && compareKeys(keys[i-1], key) == 0 && keys[i-1].lock.IsTake && !yield(keys[i-1].lock) {
+			if i > 0 && compareKeys(keys[i-1], key) == 0 && keys[i-1].lock.IsPop && !yield(keys[i-1].lock) {
 				return
 			}
 		}
@@ -152,5 +152,5 @@ func (l *links) reach(lock *Lock, name []byte) bool {
 		return found
 	}
 	isName := func(other []byte) bool { return bytes.Equal(other, name) }
-	return lock.IsTake && (slices.ContainsFunc(lock.keys, sharesKey) || name != nil && slices.ContainsFunc(l.names, isName))
+	return lock.IsPop && (slices.ContainsFunc(lock.keys, sharesKey) || name != nil && slices.ContainsFunc(l.names, isName))
 }

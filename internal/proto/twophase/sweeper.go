@@ -63,7 +63,7 @@ func (c *chore) errand(step Step) Errand {
 // the records' ages, so that it need not wait again if it takes over.
 func (s *Sweeper) Visit(errands []Errand, records *Records, leads func() bool, now time.Duration) []Errand {
 	for _, lock := range records.Locks() {
-		if lock.IsTake {
+		if lock.IsPop {
 			continue
 		}
 		if c := s.choreFor(lock, lock.Attempt, leads, now); c.comesDue(now, lockPatience) && leads() && !broken.Rule("T11 locks are not swept") {

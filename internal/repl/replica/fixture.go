@@ -80,8 +80,8 @@ func (b FixtureBackup) SetSilent(silent bool) {
 
 // HearReleases has the backup acknowledge all that have been announced, or else forget them all.
 func (b FixtureBackup) HearReleases(hears bool) {
-	if b.follower.releases.heard = (TakeSet{}); hears {
-		b.follower.releases.heard = b.follower.replica.releases.TakeSet
+	if b.follower.releases.heard = (PopSet{}); hears {
+		b.follower.releases.heard = b.follower.replica.releases.PopSet
 	}
 }
 

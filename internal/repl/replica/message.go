@@ -25,10 +25,10 @@ import (
 //	index   13 | partition | epoch | ticket | applied | time
 //	claim   15 | partition | epoch | ticket | bytes | frees | until
 //	promise 16 | partition | epoch | since | ticket | promised
-//	release 17 or 20 | partition | epoch | takes | basis
-//	its ack 18 or 21 | partition | epoch | since | takes | takes that it had | was sure
+//	release 17 or 20 | partition | epoch | pops | basis
+//	its ack 18 or 21 | partition | epoch | since | pops | pops that it had | was sure
 //	mark    19 | synced
-//	takes   up to | count | distance of an exception below that... (17 and 18 have only "up to")
+//	pops   up to | count | distance of an exception below that... (17 and 18 have only "up to")
 //	entry   epoch | time | seed | payload length | payload
 //
 // A position (base, end, previous) is an epoch and a sequence number. A frame
@@ -61,11 +61,11 @@ const (
 	kindEcho                        // none of my partitions has changed since this version and era of the map
 	kindClaim                       // leader: set this disk space aside, or free it
 	kindPromise                     // follower: I have, or I can't
-	kindRelease                     // leader: the replies of these takes may leave
+	kindRelease                     // leader: the replies of these pops may leave
 	kindReleaseAck                  // follower: I have heard
 	kindMark                        // this is how far my log is synced
 
-	// These need clustermap.Level6. They exist only in frames, and stand for the two kinds when a set of takes has exceptions.
+	// These need clustermap.Level6. They exist only in frames, and stand for the two kinds when a set of pops has exceptions.
 	kindReleaseExcept
 	kindReleaseAckExcept
 )
@@ -213,12 +213,12 @@ func (m *message) read(in *wire.Reader) error {
 	case kindPromise:
 		m.since, m.claim = clustermap.Version(in.Uint()), claimNote{ticket: in.Uint(), promised: in.Uint() != 0}
 	case kindRelease, kindReleaseExcept:
-		m.release = releaseNote{TakeSet: readTakeSet(in, m.kind == kindReleaseExcept), basis: clustermap.Version(in.Uint())}
+		m.release = releaseNote{PopSet: readPopSet(in, m.kind == kindReleaseExcept), basis: clustermap.Version(in.Uint())}
 		m.kind = kindRelease
 	case kindReleaseAck, kindReleaseAckExcept:
 		hasExceptions := m.kind == kindReleaseAckExcept
 		m.kind, m.since = kindReleaseAck, clustermap.Version(in.Uint())
-		m.release = releaseNote{TakeSet: readTakeSet(in, hasExceptions), before: releaseMark{readTakeSet(in, hasExceptions), in.Uint() != 0}}
+		m.release = releaseNote{PopSet: readPopSet(in, hasExceptions), before: releaseMark{readPopSet(in, hasExceptions), in.Uint() != 0}}
 	case kindQuestion:
 		m.since, m.index = clustermap.Version(in.Uint()), readIndex{ticket: in.Uint()}
 	case kindReadIndex:

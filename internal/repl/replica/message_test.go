@@ -25,8 +25,8 @@ var sampleMessages = []message{
 	{kind: kindQuestion, partition: 2, epoch: 7, since: 3, index: readIndex{ticket: 1 << 40}},
 	{kind: kindReadIndex, partition: 2, epoch: 7, index: readIndex{ticket: 1 << 40, seq: 9, now: 1 << 41}},
 	{kind: kindClaim, partition: 2, epoch: 7, claim: claimNote{DiskClaim: replog.DiskClaim{Bytes: 1 << 40, Frees: true}, ticket: 5, until: 9}},
-	{kind: kindRelease, partition: 2, epoch: 7, release: releaseNote{TakeSet: TakeSet{1 << 50, []uint64{3, 1<<50 - 1}}, basis: 4}},
-	{kind: kindReleaseAck, partition: 2, epoch: 7, since: 3, release: releaseNote{TakeSet: TakeSet{UpTo: 9}, before: releaseMark{TakeSet{8, []uint64{7}}, true}}},
+	{kind: kindRelease, partition: 2, epoch: 7, release: releaseNote{PopSet: PopSet{1 << 50, []uint64{3, 1<<50 - 1}}, basis: 4}},
+	{kind: kindReleaseAck, partition: 2, epoch: 7, since: 3, release: releaseNote{PopSet: PopSet{UpTo: 9}, before: releaseMark{PopSet{8, []uint64{7}}, true}}},
 	{kind: kindPromise, partition: 2, epoch: 7, since: 3, claim: claimNote{ticket: 5, promised: true}},
 	{kind: kindAsk, ask: ask{round: 4, sync: true}},
 	{kind: kindMark, mark: 1 << 40},
@@ -43,7 +43,7 @@ func checkRoundTrip(t *testing.T, want *message) {
 	if err := got.read(&in); err != nil || in.Len() > 0 {
 		t.Fatalf("reading %+v: error %v, %d bytes left", want, err, in.Len())
 	}
-	if diff := cmp.Diff(want, &got, cmp.AllowUnexported(message{}, ask{}, echo{}, readIndex{}, claimNote{}, releaseNote{}, releaseMark{}, TakeSet{}), cmpopts.EquateEmpty()); diff != "" {
+	if diff := cmp.Diff(want, &got, cmp.AllowUnexported(message{}, ask{}, echo{}, readIndex{}, claimNote{}, releaseNote{}, releaseMark{}, PopSet{}), cmpopts.EquateEmpty()); diff != "" {
 		t.Fatal(diff)
 	}
 }
@@ -74,8 +74,8 @@ func FuzzMessage(f *testing.F) {
 
 func TestReleasesWithoutExceptionsHaveTheBytesOfLevel5(t *testing.T) {
 	for want, m := range map[string]message{
-		"\x11\x02\x07\x09\x04":         {kind: kindRelease, release: releaseNote{TakeSet: TakeSet{UpTo: 9}, basis: 4}},
-		"\x12\x02\x07\x03\x09\x08\x01": {kind: kindReleaseAck, since: 3, release: releaseNote{TakeSet: TakeSet{UpTo: 9}, before: releaseMark{TakeSet{UpTo: 8}, true}}},
+		"\x11\x02\x07\x09\x04":         {kind: kindRelease, release: releaseNote{PopSet: PopSet{UpTo: 9}, basis: 4}},
+		"\x12\x02\x07\x03\x09\x08\x01": {kind: kindReleaseAck, since: 3, release: releaseNote{PopSet: PopSet{UpTo: 9}, before: releaseMark{PopSet{UpTo: 8}, true}}},
 	} {
 		m.partition, m.epoch = 2, 7
 		if got := m.appendTo(nil); string(got) != want {

@@ -7,7 +7,7 @@ import (
 )
 
 func TestSuccessorWithdrawsATakeOnlyIfNoQuorumCanHaveHeardOfItsRelease(t *testing.T) {
-	unaware, aware, restarted := releaseMark{isSure: true}, releaseMark{TakeSet{UpTo: 1 << 20}, true}, releaseMark{}
+	unaware, aware, restarted := releaseMark{isSure: true}, releaseMark{PopSet{UpTo: 1 << 20}, true}, releaseMark{}
 	for name, c := range map[string]struct {
 		copies, quorum int
 		own            releaseMark
@@ -28,12 +28,12 @@ func TestSuccessorWithdrawsATakeOnlyIfNoQuorumCanHaveHeardOfItsRelease(t *testin
 			r := NewFixture(newLoneHost(new(testLog))).Replica
 			r.config.Replicas, r.config.ExtraQuorum, r.releases = make([]clustermap.Replica, c.copies), uint8(c.quorum-1), c.own
 			r.InheritReleases()
-			r.AnnounceReleases(TakeSet{UpTo: take})
+			r.AnnounceReleases(PopSet{UpTo: take})
 			for _, mark := range c.others {
 				f := &follower{replica: r, peer: new(peer)}
 				r.lead.followers = append(r.lead.followers, f)
 				f.receiveReleaseAck(releaseNote{before: mark})
-				f.receiveReleaseAck(releaseNote{before: releaseMark{r.releases.TakeSet, true}})
+				f.receiveReleaseAck(releaseNote{before: releaseMark{r.releases.PopSet, true}})
 			}
 			if r.ProvesHeld(take) == c.isOpen {
 				t.Errorf("the take stays open: %t", !c.isOpen)

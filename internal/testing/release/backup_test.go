@@ -21,7 +21,7 @@ func TestLastReleaseRestoresWhatWasSavedDuringAnUpgrade(t *testing.T) {
 	restartAs(cluster, current, cluster.Nodes[0])
 	cluster.MustRun("move", "--partition", "0", "--to", cluster.Nodes[0].Name)
 	// An archive would store the names of open pops, which the last release does not know.
-	if cut, err := askAsTool(t.Context(), cluster.Nodes[0], clustermap.NewestLevel, transfer.VerbEnds, transfer.VerbRelease); err != nil || cut.Outcome != transfer.Done || cut.Number == transfer.NamesTakes {
+	if cut, err := askAsTool(t.Context(), cluster.Nodes[0], clustermap.NewestLevel, transfer.VerbEnds, transfer.VerbRelease); err != nil || cut.Outcome != transfer.Done || cut.Number == transfer.NamesPops {
 		t.Errorf("at level 5 a cut is %+v (%v)", cut, err)
 	}
 

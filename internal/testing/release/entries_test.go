@@ -173,12 +173,12 @@ func classify(entries []call.Entry) (found map[string]bool, open map[string]stri
 			delete(open, string(c.Step.Attempt))
 		case c.Step != nil:
 			found[blockAcrossSlots] = found[blockAcrossSlots] || c.Step.Kind == twophase.Decide
-		case c.Take != nil:
+		case c.PopName != nil:
 			key, _ := c.FirstKey()
 			for name, other := range open {
-				found[stackedPop] = found[stackedPop] || other == string(key) && hasVerdict(entries[i:], name) && hasVerdict(entries[i:], string(c.Take))
+				found[stackedPop] = found[stackedPop] || other == string(key) && hasVerdict(entries[i:], name) && hasVerdict(entries[i:], string(c.PopName))
 			}
-			found[pop], open[string(c.Take)] = true, string(key)
+			found[pop], open[string(c.PopName)] = true, string(key)
 		}
 	}
 	return found, open

@@ -253,7 +253,7 @@ type takenCut struct {
 	began time.Time
 	// label is no earlier than the cut's instant, so that a restore until some time has no write that was sent after it.
 	label     int64
-	delivered *deliveredTakes
+	delivered *deliveredPops
 }
 
 // errNotReady is no cause for complaint: bases show their own progress, and the rest takes a moment.

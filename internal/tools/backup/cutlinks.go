@@ -70,12 +70,12 @@ func (links cutLinks) current(c *cluster) (nodes []cutNode) {
 }
 
 // collectDelivered follows a cut. It returns nil if some node is too old to tell.
-func (links cutLinks) collectDelivered() *deliveredTakes {
-	delivered, isKnown := new(deliveredTakes), true
+func (links cutLinks) collectDelivered() *deliveredPops {
+	delivered, isKnown := new(deliveredPops), true
 	for _, link := range links {
 		if reply := link.released; reply.Outcome == transfer.Done {
 			delivered.Names = append(delivered.Names, strings.Fields(reply.Reason)...)
-			isKnown = isKnown && reply.Number == transfer.NamesTakes
+			isKnown = isKnown && reply.Number == transfer.NamesPops
 		}
 		link.released = transfer.Reply{}
 	}

@@ -18,9 +18,9 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// A cut may fall between a provisional take and its verdict. Its reply may have been delivered by then, or may never be, and the log past
-// the cut tells which. A take whose verdict is not there may have been acknowledged, so it runs, as it would had the cluster crashed then (P3).
-// But an archive's cut notes which replies can have been delivered by its instant, and any other such take is left out.
+// A cut may fall between a provisional pop and its verdict. Its reply may have been delivered by then, or may never be, and the log past
+// the cut tells which. A pop whose verdict is not there may have been acknowledged, so it runs, as it would had the cluster crashed then (P3).
+// But an archive's cut notes which replies can have been delivered by its instant, and any other such pop is left out.
 
 const (
 	// verdictWait outlasts the minute after which a primary gives a verdict itself.
@@ -29,31 +29,31 @@ const (
 	verdictSegments = 180
 )
 
-// deliveredTakes are those of a cut's open takes whose clients may have had their replies by its instant.
-type deliveredTakes struct {
-	// Names are from transfer.NameOfTake.
+// deliveredPops are those of a cut's open pops whose clients may have had their replies by its instant.
+type deliveredPops struct {
+	// Names are from transfer.NameOfPop.
 	Names []string
 }
 
-// mayHave is true of every take if nothing is known.
-func (d *deliveredTakes) mayHave(p clustermap.PartitionID, lock *twophase.Lock) bool {
-	return d == nil || slices.Contains(d.Names, transfer.NameOfTake(p, lock)) || slices.Contains(d.Names, transfer.NameOfTake(p, nil))
+// mayHave is true of every pop if nothing is known.
+func (d *deliveredPops) mayHave(p clustermap.PartitionID, lock *twophase.Lock) bool {
+	return d == nil || slices.Contains(d.Names, transfer.NameOfPop(p, lock)) || slices.Contains(d.Names, transfer.NameOfPop(p, nil))
 }
 
-// openTakes are one partition's provisional takes at a cut.
-type openTakes struct {
+// openPops are one partition's provisional pops at a cut.
+type openPops struct {
 	cut clustermap.Position
-	// records are those at the cut, with a commit record for each take that is known to have run since.
+	// records are those at the cut, with a commit record for each pop that is known to have run since.
 	records   *twophase.Records
 	undecided []*twophase.Lock
 }
 
-func takesAt(cut clustermap.Position, records *twophase.Records) *openTakes {
-	return &openTakes{cut, records, slices.DeleteFunc(slices.Clone(records.Locks()), func(lock *twophase.Lock) bool { return !lock.IsTake })}
+func popsAt(cut clustermap.Position, records *twophase.Records) *openPops {
+	return &openPops{cut, records, slices.DeleteFunc(slices.Clone(records.Locks()), func(lock *twophase.Lock) bool { return !lock.IsPop })}
 }
 
 // read takes the first verdict on each from some entries.
-func (o *openTakes) read(chunks iter.Seq2[[]call.Entry, error]) error {
+func (o *openPops) read(chunks iter.Seq2[[]call.Entry, error]) error {
 	var logged command.Call
 	var step twophase.Step
 	for entries, err := range chunks {
@@ -76,14 +76,14 @@ func (o *openTakes) read(chunks iter.Seq2[[]call.Entry, error]) error {
 	return nil
 }
 
-// leaveOut drops a take, and with it those that are stacked on it (P4).
-func (o *openTakes) leaveOut(lock *twophase.Lock) {
+// leaveOut drops a pop, and with it those that are stacked on it (P4).
+func (o *openPops) leaveOut(lock *twophase.Lock) {
 	dropped := append(o.records.Over(lock), lock)
 	o.undecided = slices.DeleteFunc(o.undecided, func(other *twophase.Lock) bool { return slices.Contains(dropped, other) })
 }
 
-// leaveOutUndelivered follows the reading of verdicts. One that has a take run holds for those under it.
-func (o *openTakes) leaveOutUndelivered(p clustermap.PartitionID, delivered *deliveredTakes) {
+// leaveOutUndelivered follows the reading of verdicts. One that has a pop run holds for those under it.
+func (o *openPops) leaveOutUndelivered(p clustermap.PartitionID, delivered *deliveredPops) {
 	for _, lock := range slices.Clone(o.undecided) {
 		if !delivered.mayHave(p, lock) && !slices.ContainsFunc(o.records.Over(lock), o.records.Confirms) {
 			o.leaveOut(lock)
@@ -92,23 +92,23 @@ func (o *openTakes) leaveOutUndelivered(p clustermap.PartitionID, delivered *del
 }
 
 // conclude returns the records, once no more verdicts can be read.
-func (o *openTakes) conclude() *twophase.Records {
+func (o *openPops) conclude() *twophase.Records {
 	records := o.records
 	for _, lock := range o.undecided {
-		records = records.WithCommit(new(twophase.FinishOfTake(lock.Attempt, lock.Slot, true)))
+		records = records.WithCommit(new(twophase.FinishOfPop(lock.Attempt, lock.Slot, true)))
 	}
 	return records
 }
 
-// withVerdicts adds to a partition's records at the cut what has become of their takes.
+// withVerdicts adds to a partition's records at the cut what has become of their pops.
 func (r *rebuilder) withVerdicts(ctx context.Context, p clustermap.PartitionID, records *twophase.Records, decompressor *zstd.Decoder) (*twophase.Records, error) {
-	takes := takesAt(r.cut[p], records)
-	err := takes.read(r.spools[p].entries(decompressor))
-	if err == nil && len(takes.undecided) > 0 && r.laterEntries != nil {
-		err = takes.read(r.laterEntries(ctx, p, decompressor))
+	pops := popsAt(r.cut[p], records)
+	err := pops.read(r.spools[p].entries(decompressor))
+	if err == nil && len(pops.undecided) > 0 && r.laterEntries != nil {
+		err = pops.read(r.laterEntries(ctx, p, decompressor))
 	}
-	takes.leaveOutUndelivered(p, r.delivered)
-	return takes.conclude(), err
+	pops.leaveOutUndelivered(p, r.delivered)
+	return pops.conclude(), err
 }
 
 // followPastCut lets the spools gather verdicts. The cut holds without them, so a partition that has stopped costs only time.
@@ -127,12 +127,12 @@ func (c *capture) followPastCut(ctx context.Context) {
 	_ = c.awaitOwn(ctx, decided)
 }
 
-// awaitVerdicts returns a position by which the takes that are open now have all had their verdicts, or zero if it learns of none.
+// awaitVerdicts returns a position by which the pops that are open now have all had their verdicts, or zero if it learns of none.
 // It does not ask for their keys, which would have the primary give up on them sooner.
 func (c *primaryClient) awaitVerdicts(ctx context.Context, p clustermap.PartitionID) clustermap.Position {
 	var awaited []string
 	for began, isFirst := time.Now(), true; ; isFirst = false {
-		reply, err := c.deliver(ctx, transfer.Request{Verb: transfer.VerbTakes, Partition: p}, nil)
+		reply, err := c.deliver(ctx, transfer.Request{Verb: transfer.VerbPops, Partition: p}, nil)
 		if err != nil || len(reply.Ends) != 1 {
 			return clustermap.Position{}
 		}

@@ -14,15 +14,15 @@ import (
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
 )
 
-// takeAsGateway has a command reply provisionally, and leaves its verdict to the caller.
-func takeAsGateway(t *testing.T, cluster *testcluster.Cluster, want, word, key string, rest ...string) (conclude func(delivered bool)) {
+// popAsGateway has a command reply provisionally, and leaves its verdict to the caller.
+func popAsGateway(t *testing.T, cluster *testcluster.Cluster, want, word, key string, rest ...string) (conclude func(delivered bool)) {
 	t.Helper()
 	name := requestid.MarkProvisional(requestid.NewGenerator().Append(nil, requestid.Dating{Time: time.Now().UnixMilli()}))
 	if got := askNode(t, cluster.Primary(key), append([]string{"ONCE", string(name), word, key}, rest...)...); got != want {
 		t.Fatalf("%s got %s", word, got)
 	}
 	return func(delivered bool) {
-		verdict := twophase.FinishOfTake(name, clustermap.SlotOf(key), delivered)
+		verdict := twophase.FinishOfPop(name, clustermap.SlotOf(key), delivered)
 		askNode(t, cluster.Primary(key), twophase.Command, key, string(verdict.AppendPayload(nil, nil)))
 	}
 }
@@ -34,8 +34,8 @@ func TestPopUnderWayAtACutCountsOnlyIfItIsConfirmed(t *testing.T) {
 	sample.Do(t, c, "RPUSH", "jobs:delivered", "first", "second")
 	sample.Do(t, c, "RPUSH", "jobs:withdrawn", "first", "second")
 	_, archive := startArchive(t, cluster)
-	concludeOne := takeAsGateway(t, cluster, `"first"`, "LPOP", "jobs:delivered")
-	concludeOther := takeAsGateway(t, cluster, `"first"`, "LPOP", "jobs:withdrawn")
+	concludeOne := popAsGateway(t, cluster, `"first"`, "LPOP", "jobs:delivered")
+	concludeOther := popAsGateway(t, cluster, `"first"`, "LPOP", "jobs:withdrawn")
 	dir := filepath.Join(t.TempDir(), "backup")
 	backup := launch(cluster, "backup", dir)
 	underWay := awaitCut(t, cluster)
@@ -60,7 +60,7 @@ func TestArchiveThatEndsBeforeAVerdictHasTheAcknowledgedWrite(t *testing.T) {
 	c := sample.Connect(t, cluster)
 	sample.Do(t, c, "SET", "round", "1")
 	archiver, archive := startArchive(t, cluster)
-	takeAsGateway(t, cluster, `"1"`, "GETSET", "round", "2")
+	popAsGateway(t, cluster, `"1"`, "GETSET", "round", "2")
 	awaitCut(t, cluster)
 	archiver.Kill()
 	cluster.MustRun("restore", archive, "--match", "round", "--prefix", "old:", "--yes")
@@ -77,7 +77,7 @@ func TestArchiveThatEndsBeforeASilentGatewaysPopIsWithdrawnHasTheJob(t *testing.
 	sample.Do(t, c, "RPUSH", "jobs:delivered", "first", "second")
 	sample.Do(t, c, "RPUSH", "jobs:withdrawn", "first", "second")
 	sample.PopAsSilentGateway(t, cluster.Primary("jobs:withdrawn"), "jobs:withdrawn")
-	takeAsGateway(t, cluster, `"first"`, "LPOP", "jobs:delivered")
+	popAsGateway(t, cluster, `"first"`, "LPOP", "jobs:delivered")
 	archive := filepath.Join(t.TempDir(), "archive")
 	cluster.MustRun("archive", archive, "--once")
 	cluster.MustRun("restore", archive, "--match", "jobs:*", "--prefix", "old:", "--yes")
@@ -95,7 +95,7 @@ func TestLimitArchiveThatEndsBeforeAWithdrawalLacksTheJob(t *testing.T) {
 	c := sample.Connect(t, cluster)
 	sample.Do(t, c, "RPUSH", "jobs", "first", "second")
 	archiver, archive := startArchive(t, cluster)
-	conclude := takeAsGateway(t, cluster, `"first"`, "LPOP", "jobs")
+	conclude := popAsGateway(t, cluster, `"first"`, "LPOP", "jobs")
 	awaitCut(t, cluster)
 	archiver.Kill()
 	conclude(false)

@@ -84,7 +84,7 @@ type rebuilder struct {
 	// laterEntries, if set, yields those that follow a partition's spool.
 	laterEntries func(context.Context, clustermap.PartitionID, *zstd.Decoder) iter.Seq2[[]call.Entry, error]
 	// delivered, if set, is what the primaries knew at the cut.
-	delivered *deliveredTakes
+	delivered *deliveredPops
 	// announce, if set, is told of each file once it is durable, and before it replaces the last.
 	announce    func(note) error
 	export      exporter

@@ -54,7 +54,7 @@ type header struct {
 	// Map names the history that the chains' positions belong to. Release 0.3 wrote none.
 	Map clustermap.Stamp
 	// Delivered is about the segment's own cut, and may be nil.
-	Delivered *deliveredTakes
+	Delivered *deliveredPops
 	// Rows are the partitions that the segment changes.
 	Rows []row
 }

@@ -19,18 +19,18 @@ func TestFirstVerdictPastTheCutDecidesATake(t *testing.T) {
 	var later []call.Entry
 	for i := range verdicts {
 		pop, _ := command.Parse([][]byte{[]byte("LPOP"), bytes.Repeat([]byte("q"), i+1)})
-		payload := command.NameTake(pop.AppendPayload(nil), []byte(names.Next()), nil)
+		payload := command.NamePop(pop.AppendPayload(nil), []byte(names.Next()), nil)
 		var take command.Call
 		if err := take.Decode(payload); err != nil {
 			t.Fatal(err)
 		}
-		step := twophase.StepOfTake(&take)
+		step := twophase.StepOfPop(&take)
 		records = records.WithLock(twophase.NewLock(payload, &take, step, twophase.Terms{}))
 		for _, step.Commit = range verdicts[i] {
 			later = append(later, call.Entry{Position: clustermap.Position{Seq: clustermap.Seq(len(later) + 1)}, Payload: step.AppendPayload(nil, nil)})
 		}
 	}
-	takes := takesAt(clustermap.Position{}, records)
+	takes := popsAt(clustermap.Position{}, records)
 	if err := takes.read(func(yield func([]call.Entry, error) bool) { yield(later, nil) }); err != nil {
 		t.Fatal(err)
 	}
@@ -51,40 +51,40 @@ func TestStackAtACutRunsAsFarAsItCanHaveBeenDelivered(t *testing.T) {
 	var records *twophase.Records
 	for i := range 3 {
 		pop, _ := command.Parse([][]byte{[]byte("LPOP"), []byte("q")})
-		payload := command.NameTake(pop.AppendPayload(nil), []byte(requestid.NewGenerator().Next()), nil)
+		payload := command.NamePop(pop.AppendPayload(nil), []byte(requestid.NewGenerator().Next()), nil)
 		var take command.Call
 		if err := take.Decode(payload); err != nil {
 			t.Fatal(err)
 		}
-		records = records.WithLock(twophase.NewLock(payload, &take, twophase.StepOfTake(&take), twophase.Terms{Version: uint64(i + 1)}))
+		records = records.WithLock(twophase.NewLock(payload, &take, twophase.StepOfPop(&take), twophase.Terms{Version: uint64(i + 1)}))
 	}
 	locks := records.Locks()
-	naming := func(p clustermap.PartitionID, lock *twophase.Lock) *deliveredTakes {
-		return &deliveredTakes{[]string{transfer.NameOfTake(p, lock)}}
+	naming := func(p clustermap.PartitionID, lock *twophase.Lock) *deliveredPops {
+		return &deliveredPops{[]string{transfer.NameOfPop(p, lock)}}
 	}
 	for name, c := range map[string]struct {
-		delivered *deliveredTakes
+		delivered *deliveredPops
 		verdicts  []verdict
 		run       int
 	}{
 		"the cut has no note":            {nil, nil, 3},
 		"the primary could not tell":     {naming(partition, nil), nil, 3},
-		"no reply had left":              {new(deliveredTakes), nil, 0},
+		"no reply had left":              {new(deliveredPops), nil, 0},
 		"another partition's had left":   {naming(partition+1, locks[0]), nil, 0},
 		"one reply had left":             {naming(partition, locks[0]), nil, 1},
 		"it was withdrawn":               {naming(partition, locks[0]), []verdict{{0, false}}, 0},
-		"one was delivered later":        {new(deliveredTakes), []verdict{{0, true}}, 1},
-		"only the second has a verdict":  {new(deliveredTakes), []verdict{{1, true}}, 2},
+		"one was delivered later":        {new(deliveredPops), []verdict{{0, true}}, 1},
+		"only the second has a verdict":  {new(deliveredPops), []verdict{{1, true}}, 2},
 		"the second was started again":   {nil, []verdict{{0, false}, {1, true}}, 0},
 		"the second takes the third off": {nil, []verdict{{1, false}}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var later []call.Entry
 			for i, v := range c.verdicts {
-				step := twophase.FinishOfTake(locks[v.take].Attempt, locks[v.take].Slot, v.runs)
+				step := twophase.FinishOfPop(locks[v.take].Attempt, locks[v.take].Slot, v.runs)
 				later = append(later, call.Entry{Position: clustermap.Position{Seq: clustermap.Seq(i + 1)}, Payload: step.AppendPayload(nil, nil)})
 			}
-			takes := takesAt(clustermap.Position{}, records)
+			takes := popsAt(clustermap.Position{}, records)
 			if err := takes.read(func(yield func([]call.Entry, error) bool) { yield(later, nil) }); err != nil {
 				t.Fatal(err)
 			}

@@ -14,17 +14,17 @@ import (
 	"lanternfall.example/tallow/internal/repl/replica"
 )
 
-// This file has provisional takes wait for their keys. Package twophase has their rules.
+// This file has provisional pops wait for their keys. Package twophase has their rules.
 
 // longestDoubt is how long a patient request waits to learn the fate of its entry.
 const longestDoubt = 5 * time.Minute
 
-// judgeTake makes a prepared take final if the replicas could not lock for it.
-func (a *admission) judgeTake(p *pending) {
+// judgePop makes a prepared pop final if the replicas could not lock for it.
+func (a *admission) judgePop(p *pending) {
 	r := a.replica
-	if p.Take != nil && (len(p.Payload) > twophase.MaxTakeBytes ||
+	if p.PopName != nil && (len(p.Payload) > twophase.MaxPopBytes ||
 		r.host.Machine.ReplyBytes(r.id, p.Call) > twophase.MaxVoteBytes) {
-		p.Take = nil
+		p.PopName = nil
 	}
 }
 
@@ -32,7 +32,7 @@ func (a *admission) judgeTake(p *pending) {
 // A simple pop that would find its keys drained by those before it waits outside the log.
 func (a *admission) stackLimit(p *pending) int {
 	r := a.replica
-	if p.Take == nil || r.LoggedLevel() < clustermap.Level6 {
+	if p.PopName == nil || r.LoggedLevel() < clustermap.Level6 {
 		return 0
 	}
 	cmd := &p.Call.Commands[0]
@@ -46,28 +46,28 @@ func (a *admission) stackLimit(p *pending) int {
 	return min(elements, twophase.MostStacked)
 }
 
-// leavesSlowLine reports whether a take has waited for its key, and the log has room for a slow commit's work.
-// The verdicts on the last stack may be filling the window, and a take that missed its commit would find the key locked again.
+// leavesSlowLine reports whether a pop has waited for its key, and the log has room for a slow commit's work.
+// The verdicts on the last stack may be filling the window, and a pop that missed its commit would find the key locked again.
 func (a *admission) leavesSlowLine(p *pending) bool {
 	r := a.replica
 	hasRoom := time.Duration(r.End().Seq-r.Applied())*r.window.entryCost < mostAhead
-	return p.Taker != nil && p.Call != nil && r.host.now-p.arrived >= briefWait && hasRoom
+	return p.PopOwner != nil && p.Call != nil && r.host.now-p.arrived >= briefWait && hasRoom
 }
 
-// takesForSilentGateway reports whether a waiter is to be sent away instead of taking anything.
-func (p *pending) takesForSilentGateway() bool {
-	return p.Take != nil && p.Wait != nil && p.Wait.IsSilent != nil && p.Wait.IsSilent()
+// popsForSilentGateway reports whether a waiter is to be sent away instead of taking anything.
+func (p *pending) popsForSilentGateway() bool {
+	return p.PopName != nil && p.Wait != nil && p.Wait.IsSilent != nil && p.Wait.IsSilent()
 }
 
 // needsNoStoredNull reports whether a gateway's pop that finds nothing may leave its request ID unused. If a lost attempt
 // turns up later, the gateway declines its reply and it is withdrawn. That is not so on the link of blocking commands.
 func (p *pending) needsNoStoredNull() bool {
-	return p.Take != nil && !p.Call.Commands[0].Spec.Is(command.Blocks)
+	return p.PopName != nil && !p.Call.Commands[0].Spec.Is(command.Blocks)
 }
 
-// hasOwnLock reports whether a request asks again for the reply of a take that has yet to get its verdict.
+// hasOwnLock reports whether a request asks again for the reply of a pop that has yet to get its verdict.
 func (a *admission) hasOwnLock(p *pending) bool {
-	return a.replica.host.Machine.Blocks(a.replica.id).LockOfTake(&p.Call.Call) != nil
+	return a.replica.host.Machine.Blocks(a.replica.id).LockOfPop(&p.Call.Call) != nil
 }
 
 // namesOfOpenPops stands in for hasOwnLock where many requests wait. It is nil unless some do.
@@ -75,7 +75,7 @@ func (a *admission) namesOfOpenPops() (names map[string]bool) {
 	if a.held.locked.Len() > 1 {
 		names = map[string]bool{}
 		for _, lock := range a.replica.host.Machine.Blocks(a.replica.id).Locks() {
-			if lock.IsTake {
+			if lock.IsPop {
 				names[string(lock.Attempt)] = true
 			}
 		}
@@ -83,17 +83,17 @@ func (a *admission) namesOfOpenPops() (names map[string]bool) {
 	return names
 }
 
-// noteTake follows the logging of a provisional take.
-func (a *admission) noteTake(p *pending) {
+// notePop follows the logging of a provisional pop.
+func (a *admission) notePop(p *pending) {
 	visitor := a.visitor(p, true)
 	a.currentGate().NoteLogged(p.at.Seq, &visitor)
-	a.gate.lastTake = p.at.Seq
+	a.gate.lastPop = p.at.Seq
 	a.noteFenced(p)
-	a.replica.AnnounceReleases(replica.TakeSet{})
+	a.replica.AnnounceReleases(replica.PopSet{})
 	a.replica.lead.heat.locking++
 }
 
-// skipsVerdict answers a step that says a take was delivered, if that has no lock. A gateway does not know which ones were final.
+// skipsVerdict answers a step that says a pop was delivered, if that has no lock. A gateway does not know which ones were final.
 func (a *admission) skipsVerdict(p pending) (skipped bool) {
 	r, step := a.replica, p.Call.Step
 	if step.Kind != twophase.Finish || !step.Commit || !requestid.IsProvisional(step.Attempt) || r.host.Machine.Blocks(r.id).LockOf(step) != nil {
@@ -106,7 +106,7 @@ func (a *admission) skipsVerdict(p pending) (skipped bool) {
 
 // rankOfLocked returns how to order the flows that wait for locks. While any is a provisional pop, that is by place.
 func (a *admission) rankOfLocked() func(*flow) int64 {
-	if !slices.ContainsFunc(a.held.locked.Items(), func(f *flow) bool { return f.requests.Front().Take != nil }) {
+	if !slices.ContainsFunc(a.held.locked.Items(), func(f *flow) bool { return f.requests.Front().PopName != nil }) {
 		return (*flow).rank
 	}
 	return func(f *flow) int64 { return a.placeInLine(f.requests.Front()) }
@@ -120,9 +120,9 @@ func (a *admission) placeInLine(p *pending) int64 {
 	switch {
 	case p.Write && p.Wait != nil:
 		return int64(p.Wait.Began)
-	case p.Take != nil, !isCommand(p.Call):
+	case p.PopName != nil, !isCommand(p.Call):
 	case p.Call.Step != nil && p.Call.Step.Kind == twophase.Prepare:
-		if a.gate.lastPrepare < a.gate.lastTake {
+		if a.gate.lastPrepare < a.gate.lastPop {
 			return firstOfPrepares + (&twophase.Visitor{Step: p.Call.Step}).Rank()
 		}
 	case p.Call.Step != nil, !mayRemove(p.Call), a.replica.host.now-p.arrived >= briefWait:

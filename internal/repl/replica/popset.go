@@ -6,31 +6,31 @@ import (
 	"lanternfall.example/tallow/internal/base/wire"
 )
 
-// A TakeSet names provisional takes by the versions of their locks: all up to some number, but for a few. Its slice is never changed.
-type TakeSet struct {
+// A PopSet names provisional pops by the versions of their locks: all up to some number, but for a few. Its slice is never changed.
+type PopSet struct {
 	UpTo uint64
 	// Except is sorted, and below UpTo.
 	Except []uint64
 }
 
-func (s TakeSet) has(version uint64) bool {
+func (s PopSet) has(version uint64) bool {
 	_, isExcepted := slices.BinarySearch(s.Except, version)
 	return version <= s.UpTo && !isExcepted
 }
 
-func (s TakeSet) hasAll(other TakeSet) bool {
+func (s PopSet) hasAll(other PopSet) bool {
 	return s.UpTo >= other.UpTo && !slices.ContainsFunc(s.Except, other.has)
 }
 
 // with returns the union, so the order in which a replica hears of sets makes no difference.
-func (s TakeSet) with(other TakeSet) TakeSet {
+func (s PopSet) with(other PopSet) PopSet {
 	if s.UpTo < other.UpTo {
 		s, other = other, s
 	}
-	return TakeSet{s.UpTo, slices.DeleteFunc(slices.Clone(s.Except), other.has)}
+	return PopSet{s.UpTo, slices.DeleteFunc(slices.Clone(s.Except), other.has)}
 }
 
-func (s TakeSet) appendTo(dst []byte, withExceptions bool) []byte {
+func (s PopSet) appendTo(dst []byte, withExceptions bool) []byte {
 	if dst = wire.AppendUint(dst, s.UpTo); !withExceptions {
 		return dst
 	}
@@ -41,8 +41,8 @@ func (s TakeSet) appendTo(dst []byte, withExceptions bool) []byte {
 	return dst
 }
 
-func readTakeSet(in *wire.Reader, withExceptions bool) TakeSet {
-	s := TakeSet{UpTo: in.Uint()}
+func readPopSet(in *wire.Reader, withExceptions bool) PopSet {
+	s := PopSet{UpTo: in.Uint()}
 	if !withExceptions {
 		return s
 	}

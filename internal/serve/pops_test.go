@@ -21,13 +21,13 @@ func (p *lockingPrimary) takeBy(line string) *call.Request {
 	cmd, _ := command.Parse(bytes.Fields([]byte(line)))
 	p.number++
 	turn := call.Turn{Refusals: new(call.Refusals), Number: p.number, Since: p.number}
-	request := &call.Request{Write: true, Takes: true, Conn: p.number, Turn: turn, Payload: cmd.AppendPayload(nil), Take: fmt.Append(nil, "1-", p.number)}
+	request := &call.Request{Write: true, Takes: true, Conn: p.number, Turn: turn, Payload: cmd.AppendPayload(nil), PopName: fmt.Append(nil, "1-", p.number)}
 	p.r.host.Submit(request)
 	return request
 }
 
 func (p *lockingPrimary) deliver(take *call.Request) *call.Request {
-	verdict := twophase.FinishOfTake(take.Take, clustermap.SlotOf("wallet"), true)
+	verdict := twophase.FinishOfPop(take.PopName, clustermap.SlotOf("wallet"), true)
 	return p.send(verdict.AppendPayload(nil, nil), true, nil)
 }
 
@@ -76,7 +76,7 @@ func (p *lockingPrimary) fillStack(t *testing.T) (last, waiting *call.Request) {
 	t.Helper()
 	stack := p.stack(t, twophase.MostStacked)
 	p.r.inflight.offers, p.r.inflight.offerByLock = nil, nil
-	for _, open := range p.r.lead.takes {
+	for _, open := range p.r.lead.pops {
 		open.isHeld = false
 	}
 	return stack[len(stack)-1], p.take()

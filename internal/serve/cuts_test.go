@@ -17,7 +17,7 @@ func expectDelivered(t *testing.T, ends *Ends, want ...*call.Request) {
 		got = append(got, lock)
 	}
 	if !slices.EqualFunc(got, want, func(lock *twophase.Lock, take *call.Request) bool {
-		return lock == nil && take == nil || lock != nil && take != nil && string(lock.Attempt) == string(take.Take)
+		return lock == nil && take == nil || lock != nil && take != nil && string(lock.Attempt) == string(take.PopName)
 	}) {
 		t.Errorf("the cut counts %d takes as delivered, which are not the %d wanted", len(got), len(want))
 	}
@@ -25,7 +25,7 @@ func expectDelivered(t *testing.T, ends *Ends, want ...*call.Request) {
 
 func TestCutCountsOnlyTakesThatWereAnsweredByItsInstant(t *testing.T) {
 	p := newSuccessor()
-	p.takeByGateway()
+	p.popByGateway()
 	early := p.takeFrom("early")
 	p.expectEnded(t, early)
 	late := p.takeFrom("late")
@@ -46,7 +46,7 @@ func TestCutLearnsOfAVerdictThatFollowsIt(t *testing.T) {
 		if ends.Check(); !ends.ExpectsVerdict() {
 			t.Error("the cut does not wait for the verdict")
 		}
-		verdict := twophase.FinishOfTake(take.Take, clustermap.SlotOf("wallet"), isDelivered)
+		verdict := twophase.FinishOfPop(take.PopName, clustermap.SlotOf("wallet"), isDelivered)
 		if p.expectEnded(t, p.send(verdict.AppendPayload(nil, nil), true, nil)); ends.ExpectsVerdict() {
 			t.Error("the cut still waits")
 		}
@@ -66,7 +66,7 @@ func TestCutCountsEveryTakeOfAPrimaryThatHasYetToInheritThem(t *testing.T) {
 
 func TestCutLeavesOutAHeldPopDuringALongCall(t *testing.T) {
 	p := newSuccessor()
-	p.takeByGateway()
+	p.popByGateway()
 	p.expectEnded(t, p.takeFrom("released"))
 	p.r.running = new(runningCall)
 	named := 0
@@ -82,7 +82,7 @@ func TestCutLeavesOutAHeldPopDuringALongCall(t *testing.T) {
 
 func TestCutLeavesOutAnInheritedPopOnceThatProvesToHaveBeenHeld(t *testing.T) {
 	p := newSuccessor()
-	p.takeByGateway()
+	p.popByGateway()
 	p.expectEnded(t)
 	p.succeed(true)
 	ends := p.r.host.Ends()

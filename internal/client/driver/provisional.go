@@ -12,8 +12,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// A Take follows a gateway's command or block that removes data for a client without a request ID.
-type Take struct {
+// A ProvisionalPop follows a gateway's command or block that removes data for a client without a request ID.
+type ProvisionalPop struct {
 	// Provisional says that the gateway will call [Client.Conclude].
 	Provisional bool
 	// Impatient is set once that client can't be kept waiting. Until then, a write in doubt is asked for beyond its timeout.
@@ -29,14 +29,14 @@ type Take struct {
 	early earlyPop
 }
 
-// Taking returns a Caller for the command or block of a Take.
-func (c Caller) Taking(t *Take) Caller {
-	c.take = t
+// ForPop returns a Caller for the command or block of a ProvisionalPop.
+func (c Caller) ForPop(t *ProvisionalPop) Caller {
+	c.pop = t
 	return c
 }
 
-// name takes an ID that the client has just made for the take, which may be nil, and returns the one to send.
-func (t *Take) name(key, id []byte) []byte {
+// name takes an ID that the client has just made for the pop, which may be nil, and returns the one to send.
+func (t *ProvisionalPop) name(key, id []byte) []byte {
 	if t == nil || !t.Provisional {
 		return id
 	}
@@ -45,19 +45,19 @@ func (t *Take) name(key, id []byte) []byte {
 	return id
 }
 
-// noteEarly reports whether there is a Take.
-func (t *Take) noteEarly(pop earlyPop) bool {
+// noteEarly reports whether there is a ProvisionalPop.
+func (t *ProvisionalPop) noteEarly(pop earlyPop) bool {
 	if t != nil {
 		t.early = pop
 	}
 	return t != nil
 }
 
-func (t *Take) isProvisional() bool { return t != nil && t.Provisional }
+func (t *ProvisionalPop) isProvisional() bool { return t != nil && t.Provisional }
 
-func (t *Take) isPatient() bool { return t != nil && !t.Impatient.Load() }
+func (t *ProvisionalPop) isPatient() bool { return t != nil && !t.Impatient.Load() }
 
-// accept answers a node's offer of a take's reply, unless that request has been given up.
+// accept answers a node's offer of a pop's reply, unless that request has been given up.
 func (c *conn) accept(tag int) {
 	word := "ACCEPT"
 	if c.owed.at(tag).request == nil {
@@ -66,15 +66,15 @@ func (c *conn) accept(tag int) {
 	c.ask(resp.AppendCommand(nil, "TALLOW", word, strconv.Itoa(tag)), ignoreReply)
 }
 
-// Conclude tells the partition of a provisional take whether its reply has a receiver. Only the first call counts.
-func (c *Client) Conclude(t *Take, delivered bool) {
+// Conclude tells the partition of a provisional pop whether its reply has a receiver. Only the first call counts.
+func (c *Client) Conclude(t *ProvisionalPop, delivered bool) {
 	if t == nil || t.id == nil {
 		return
 	}
 	id, key, early := t.id, t.key, t.early
 	t.key, t.id, t.early = nil, nil, earlyPop{}
 	send := func() {
-		verdict := twophase.FinishOfTake(id, clustermap.SlotOf(key), delivered)
+		verdict := twophase.FinishOfPop(id, clustermap.SlotOf(key), delivered)
 		c.sendVerdict(verdict.Slot, key, verdict.AppendPayload(nil, nil))
 	}
 	if delivered && early.run != (popRun{}) {

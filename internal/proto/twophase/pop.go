@@ -6,18 +6,18 @@ import (
 	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
-// MaxTakeBytes is the longest payload of a provisional take. Its lock keeps a copy in memory.
-const MaxTakeBytes = 256 << 10
+// MaxPopBytes is the longest payload of a provisional pop. Its lock keeps a copy in memory.
+const MaxPopBytes = 256 << 10
 
-// FinishOfTake returns the verdict on a provisional take. The name must be a request ID.
-func FinishOfTake(name []byte, slot clustermap.Slot, delivered bool) Step {
+// FinishOfPop returns the verdict on a provisional pop. The name must be a request ID.
+func FinishOfPop(name []byte, slot clustermap.Slot, delivered bool) Step {
 	id, _ := requestid.Parse(name)
 	era, _ := id.Era()
 	return Step{Kind: Finish, Slot: slot, Pivot: slot, Attempt: name, Era: era, Commit: delivered, date: id.Time}
 }
 
-// StepOfTake returns a step that names a provisional take as an attempt.
-func StepOfTake(c *command.Call) *Step { return new(FinishOfTake(c.Take, slotOf(c), true)) }
+// StepOfPop returns a step that names a provisional pop as an attempt.
+func StepOfPop(c *command.Call) *Step { return new(FinishOfPop(c.PopName, slotOf(c), true)) }
 
 func slotOf(c *command.Call) (slot clustermap.Slot) {
 	for key := range c.Keys() {
@@ -26,8 +26,8 @@ func slotOf(c *command.Call) (slot clustermap.Slot) {
 	return 0
 }
 
-func (v *Visitor) isNewTake(records *Records) bool {
-	return v.Take != nil && records.LockOf(&Step{Slot: slotOf(v.Call), Attempt: v.Take}) == nil
+func (v *Visitor) isNewPop(records *Records) bool {
+	return v.PopName != nil && records.LockOf(&Step{Slot: slotOf(v.Call), Attempt: v.PopName}) == nil
 }
 
 // Insist returns the errand for a verdict that the node could not log itself. Insistent repeats that until it has been answered.

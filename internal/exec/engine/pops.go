@@ -15,21 +15,21 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// This file applies provisional takes, whose rules package twophase has.
+// This file applies provisional pops, whose rules package twophase has.
 
-const errTakeWithdrawn command.Error = "TRYAGAIN the client of this request has left; it was not run"
+const errPopWithdrawn command.Error = "TRYAGAIN the client of this request has left; it was not run"
 
 // scriptStartWork stands for the time that starting a script takes, which the meter does not count.
 const scriptStartWork = 512
 
-// executeProvisionally runs a take for its reply, undoes it, and locks its keys. The Finish runs it again, or drops it.
+// executeProvisionally runs a pop for its reply, undoes it, and locks its keys. The Finish runs it again, or drops it.
 // If no lock can hold its outcome, it is final.
 func (x *execution) executeProvisionally(c *call.Call) (settled bool) {
 	terms, blocks := x.tx.Terms(), x.partition.Blocks()
 	terms.Seed, terms.SeedVersion = x.scope.Seed, terms.Version
 	terms.DiskBytes = math.MaxInt64 / 2 // this entry draws on the grant for it
 	x.out.Mode = handler.Whole          // every replica decides by the reply
-	lock := twophase.NewLock(c.Payload, &c.Call, twophase.StepOfTake(&c.Call), terms)
+	lock := twophase.NewLock(c.Payload, &c.Call, twophase.StepOfPop(&c.Call), terms)
 	under := blocks.Under(lock)
 	waits := len(under) > 0 || c.Follows != nil
 	switch {
@@ -79,14 +79,14 @@ func (x *execution) stack(under []*twophase.Lock, lock *twophase.Lock) (isSure b
 	return isSure && (firstExpiry == 0 || firstExpiry > lock.Time())
 }
 
-// isRevocable follows the run of a take, and reports whether it has returned data, and done only what its lock holds back.
+// isRevocable follows the run of a pop, and reports whether it has returned data, and done only what its lock holds back.
 func (x *execution) isRevocable() bool {
 	reply := x.out.Body
 	hasData := !resp.IsNull(reply) && !resp.IsError(reply) && (x.scriptHasPopped || !resp.IsInt(reply))
 	return hasData && len(reply) <= twophase.MaxVoteBytes && !x.tx.HasStrayed() && len(x.tx.Messages) == 0
 }
 
-// rehearse leaves the reply that a take will have after those under it, and returns the work of its own run. It must be rolled back.
+// rehearse leaves the reply that a pop will have after those under it, and returns the work of its own run. It must be rolled back.
 // A reply that depends on a version is not sure, since a key gets only one in a Tx.
 func (x *execution) rehearse(under []*twophase.Lock, lock *twophase.Lock) (work int64, isSure bool) {
 	left, restoreDisk, isStacked := twophase.MaxVoteBytes, x.tx.SaveDiskMeter(), len(under) > 0
@@ -95,15 +95,15 @@ func (x *execution) rehearse(under []*twophase.Lock, lock *twophase.Lock) (work 
 	}
 	x.rehearsing, x.call = x.call, new(call.Call)
 	defer func() { x.rehearsing, x.call = nil, x.rehearsing }()
-	for _, take := range append(under, lock) {
+	for _, pop := range append(under, lock) {
 		left -= len(x.out.Body)
 		x.out.Discard()
-		x.tx.ExpectOnly(take)
+		x.tx.ExpectOnly(pop)
 		restoreDisk()
-		x.call.Reset(take.Payload)
-		adoptShare(x.call, take)
+		x.call.Reset(pop.Payload)
+		adoptShare(x.call, pop)
 		before := x.tx.Work()
-		if x.scriptHasPopped = false; left < 0 || !x.executeUnder(take) {
+		if x.scriptHasPopped = false; left < 0 || !x.executeUnder(pop) {
 			return 0, false
 		}
 		work = x.tx.Work() - before
@@ -142,7 +142,7 @@ func (x *execution) skipsSamePops(under []*twophase.Lock, lock *twophase.Lock) b
 	return true
 }
 
-// putOff takes back a take that can't have a reply before those under it have their verdicts. The primary starts it again.
+// putOff takes back a pop that can't have a reply before those under it have their verdicts. The primary starts it again.
 func (x *execution) putOff() {
 	x.tx.RollBack()
 	x.out.Discard()
@@ -152,17 +152,17 @@ func (x *execution) putOff() {
 	}
 }
 
-func takeIn(lock *twophase.Lock) *call.Call {
-	take := new(call.Call)
-	take.Reset(lock.Payload)
-	_ = take.Decode() // the lock was made from it
-	return take
+func popIn(lock *twophase.Lock) *call.Call {
+	pop := new(call.Call)
+	pop.Reset(lock.Payload)
+	_ = pop.Decode() // the lock was made from it
+	return pop
 }
 
-// repeatTake answers a call under the request ID of a take that has yet to get its verdict.
-func (x *execution) repeatTake(c *call.Call, lock *twophase.Lock) {
+// repeatPop answers a call under the request ID of a pop that has yet to get its verdict.
+func (x *execution) repeatPop(c *call.Call, lock *twophase.Lock) {
 	switch x.out.Mode = handler.Whole; {
-	case !bytes.Equal(c.Identity, takeIn(lock).Identity):
+	case !bytes.Equal(c.Identity, popIn(lock).Identity):
 		x.out.Error(errIDReused)
 	case x.reply != nil:
 		if _, isSure := x.rehearse(x.partition.Blocks().Under(lock), lock); !isSure {
@@ -174,17 +174,17 @@ func (x *execution) repeatTake(c *call.Call, lock *twophase.Lock) {
 	}
 }
 
-// endTake follows a take's Finish, and uses up its request ID. Only the primary's own withdrawal leaves that for another attempt.
-func (x *execution) endTake(lock *twophase.Lock) error {
-	take, verdict := takeIn(lock), x.call.Step
+// endPop follows a pop's Finish, and uses up its request ID. Only the primary's own withdrawal leaves that for another attempt.
+func (x *execution) endPop(lock *twophase.Lock) error {
+	pop, verdict := popIn(lock), x.call.Step
 	switch {
-	case take.RequestID == nil:
+	case pop.RequestID == nil:
 	case verdict.Commit:
-		requests := x.requestsOf(take, lock.Settings.Level)
+		requests := x.requestsOf(pop, lock.Settings.Level)
 		if outcome, _, err := x.lookUp(x.partition, requests, x.entry.Time); err != nil || outcome != idtable.New {
 			return err
 		}
-		requests[0].Private = x.isPrivate(take, x.partition)
+		requests[0].Private = x.isPrivate(pop, x.partition)
 		x.remember(requests, x.out.Body)
 	default:
 		return x.barAttempt()
@@ -192,14 +192,14 @@ func (x *execution) endTake(lock *twophase.Lock) error {
 	return nil
 }
 
-// refusesWithdrawn refuses a take that a verdict has overtaken. Without a request ID that can't happen, since it is sent only once.
+// refusesWithdrawn refuses a pop that a verdict has overtaken. Without a request ID that can't happen, since it is sent only once.
 func (x *execution) refusesWithdrawn(c *call.Call) (refused bool, err error) {
-	if c.Take == nil {
+	if c.PopName == nil {
 		return false, nil
 	}
-	outcome, _, err := x.partition.RequestIDs().Lookup(attemptOf(twophase.StepOfTake(&c.Call)), x.entry.Time, x.retention)
+	outcome, _, err := x.partition.RequestIDs().Lookup(attemptOf(twophase.StepOfPop(&c.Call)), x.entry.Time, x.retention)
 	if refused = outcome == idtable.Stored; refused {
-		x.out.Error(errTakeWithdrawn)
+		x.out.Error(errPopWithdrawn)
 	}
 	return refused, err
 }

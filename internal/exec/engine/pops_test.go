@@ -13,24 +13,24 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-func (n *node) newTakeName() []byte {
+func (n *node) newPopName() []byte {
 	return requestid.MarkProvisional(attemptNames.Append(nil, requestid.Dating{Time: n.now}))
 }
 
-// take runs a command or a block, as a provisional take if it has a name.
+// take runs a command or a block, as a provisional pop if it has a name.
 func (n *node) take(name []byte, line string) string {
-	return n.finish(n.submit(n.payloadOfTake(name, line), true)).String()
+	return n.finish(n.submit(n.payloadOfPop(name, line), true)).String()
 }
 
 // offer is take for one that may be put off, and then returns nothing.
 func (n *node) offer(name []byte, line string) string {
-	if reply := n.submit(n.payloadOfTake(name, line), true); !reply.PutOff {
+	if reply := n.submit(n.payloadOfPop(name, line), true); !reply.PutOff {
 		return n.finish(reply).String()
 	}
 	return ""
 }
 
-func (n *node) payloadOfTake(name []byte, line string) []byte {
+func (n *node) payloadOfPop(name []byte, line string) []byte {
 	payload := n.block(splitBlock(line)...).AppendPayload(nil)
 	if !strings.Contains(line, ";") {
 		cmd, err := parse(strings.Fields(line))
@@ -38,14 +38,14 @@ func (n *node) payloadOfTake(name []byte, line string) []byte {
 		payload = cmd.AppendPayload(nil)
 	}
 	if name != nil {
-		payload = command.NameTake(payload, name, nil)
+		payload = command.NamePop(payload, name, nil)
 	}
 	return payload
 }
 
 func (n *node) conclude(name []byte, delivered bool) {
 	n.t.Helper()
-	(&attempt{node: n}).send(twophase.FinishOfTake(name, clustermap.SlotOf("q"), delivered), nil, "done")
+	(&attempt{node: n}).send(twophase.FinishOfPop(name, clustermap.SlotOf("q"), delivered), nil, "done")
 }
 
 func TestProvisionalTakeRemovesWhatItRepliedOrLeavesNoTrace(t *testing.T) {
@@ -60,7 +60,7 @@ func TestProvisionalTakeRemovesWhatItRepliedOrLeavesNoTrace(t *testing.T) {
 		for _, delivered := range []bool{false, true} {
 			n := newSteppingNode(t)
 			n.take(nil, c.fill+"; EXPIRE q 100")
-			look, name := c.look+"; PEXPIRETIME q; VERSION q", n.newTakeName()
+			look, name := c.look+"; PEXPIRETIME q; VERSION q", n.newPopName()
 			before, reply := n.take(nil, look), n.take(name, c.take)
 			if n.progressOf("EXISTS q") != call.Locked {
 				t.Fatalf("%s has not locked its key", c.take)
@@ -79,9 +79,9 @@ func TestProvisionalTakeRemovesWhatItRepliedOrLeavesNoTrace(t *testing.T) {
 
 func TestTakeThatFindsNothingOrIsOvertakenByItsVerdictLocksNothing(t *testing.T) {
 	n := newSteppingNode(t)
-	late := n.newTakeName()
+	late := n.newPopName()
 	n.conclude(late, false)
-	got := fmt.Sprint(n.take(n.newTakeName(), "LPOP q"), n.take(nil, "RPUSH q a"), n.take(n.newTakeName(), "SPOP q")[:10],
+	got := fmt.Sprint(n.take(n.newPopName(), "LPOP q"), n.take(nil, "RPUSH q a"), n.take(n.newPopName(), "SPOP q")[:10],
 		n.take(late, "ONCE "+string(late)+" LPOP q")[:9], n.take(nil, "LPOP q"))
 	if want := `_:1-WRONGTYPE-TRYAGAIN"a"`; got != want {
 		t.Errorf("got %s, want %s", got, want)
@@ -92,13 +92,13 @@ func TestTakeThatFindsNothingOrIsOvertakenByItsVerdictLocksNothing(t *testing.T)
 func TestLockOfATakeIsStored(t *testing.T) {
 	n := newSteppingNode(t)
 	n.take(nil, "RPUSH q a")
-	name := n.newTakeName()
+	name := n.newPopName()
 	n.take(name, "LPOP q")
 	var stored []byte
 	n.onCore(func() { stored = n.engine.Blocks(testPartition).Append(nil) })
 	records, err := twophase.ParseRecords(stored)
 	n.check(err)
-	if lock := records.LockOf(new(twophase.FinishOfTake(name, clustermap.SlotOf("q"), true))); lock == nil || !lock.Writes || !lock.IsTake || lock.Work == 0 || records.Confirms(lock) {
+	if lock := records.LockOf(new(twophase.FinishOfPop(name, clustermap.SlotOf("q"), true))); lock == nil || !lock.Writes || !lock.IsPop || lock.Work == 0 || records.Confirms(lock) {
 		t.Errorf("the lock was read as %+v", lock)
 	}
 }
@@ -129,7 +129,7 @@ func TestStackedTakesRemoveWhatEachReplied(t *testing.T) {
 			var names [][]byte
 			var replies []string
 			for i := range 8 {
-				names = append(names, n.newTakeName())
+				names = append(names, n.newPopName())
 				reply := ask(names[i])
 				if !strings.Contains(strings.ToLower(reply), "job") || slices.Contains(replies, reply) {
 					t.Fatalf("%s replied %s after %s", take, reply, replies)
@@ -152,7 +152,7 @@ func TestWithdrawalDropsTheTakesOverItAndLeavesTheirIDsUnused(t *testing.T) {
 	n := newSteppingNode(t)
 	n.take(nil, "RPUSH q a b c")
 	ask := func(name []byte, line string) string { return n.take(name, "ONCE "+string(name)+" "+line) }
-	first, second, third := n.newTakeName(), n.newTakeName(), n.newTakeName()
+	first, second, third := n.newPopName(), n.newPopName(), n.newPopName()
 	got := ask(first, "LPOP q") + ask(second, "LPOP q") + ask(third, "LPOP q") + n.take(nil, "ONCE "+string(third)+" EXISTS q")[:9]
 	n.conclude(second, false)
 	n.conclude(first, true)
@@ -168,7 +168,7 @@ func TestTakeThatUsesAKeyWhichItDoesNotNameIsFinal(t *testing.T) {
 	for _, stray := range []string{"EVAL return(redis.call('incr','{q}n')) 1 q", "SORT q BY {q}*"} {
 		n := newSteppingNode(t)
 		n.take(nil, "RPUSH q 1 2")
-		name := n.newTakeName()
+		name := n.newPopName()
 		n.take(name, "LPOP q;"+stray)
 		n.conclude(name, true)
 		if got := n.take(nil, "LLEN q"); got != ":1" {
@@ -182,7 +182,7 @@ func TestTakeThatReadsAVersionIsNotStacked(t *testing.T) {
 	for _, take := range []string{"LPOP q;VERSION q", "EVAL return{redis.call('lpop',KEYS[1]),redis.call('version',KEYS[1])} 1 q"} {
 		n := newSteppingNode(t)
 		n.take(nil, "RPUSH q a b c")
-		first, second := n.newTakeName(), n.newTakeName()
+		first, second := n.newPopName(), n.newPopName()
 		n.take(first, take)
 		early := n.offer(second, take)
 		n.conclude(first, true)
@@ -207,7 +207,7 @@ func TestCostlyTakesFormShortStacks(t *testing.T) {
 		n := newSteppingNode(t)
 		n.take(nil, "RPUSH q"+strings.Repeat(" job", 20_000))
 		stacked := 0
-		for n.offer(n.newTakeName(), take) != "" {
+		for n.offer(n.newPopName(), take) != "" {
 			stacked++
 		}
 		if stacked < want.least || stacked > want.most {
@@ -222,7 +222,7 @@ func TestStackedTakeBringsNoExpiredKeyBack(t *testing.T) {
 	for _, take := range []string{"BLPOP {q}old q 0", "LPOP q;PERSIST {q}old"} {
 		n := newSteppingNode(t)
 		n.take(nil, "RPUSH q a b c;RPUSH {q}old stale staler;PEXPIRE {q}old 50")
-		first, second := n.newTakeName(), n.newTakeName()
+		first, second := n.newPopName(), n.newPopName()
 		n.take(first, "LPOP q")
 		n.now += 100
 		n.expect("EXISTS {q}old", ":0")
@@ -250,7 +250,7 @@ func TestPopJoinsNoStackWhoseKeyHasExpired(t *testing.T) {
 		for wait, mayStack := range map[int64]bool{10: true, 100: false} {
 			n := newSteppingNode(t)
 			n.take(nil, c.fill)
-			first, second := n.newTakeName(), n.newTakeName()
+			first, second := n.newPopName(), n.newPopName()
 			n.take(first, c.first)
 			n.now += wait
 			if reply := n.offer(second, c.second); strings.Contains(reply, `"b"`) != mayStack || !mayStack && reply != "" {
@@ -266,7 +266,7 @@ func TestPopJoinsNoStackWhoseKeyHasExpired(t *testing.T) {
 func TestStackedPopCountsFromItsOwnTime(t *testing.T) {
 	n := newSteppingNode(t)
 	n.take(nil, "RPUSH q a b c")
-	first, second := n.newTakeName(), n.newTakeName()
+	first, second := n.newPopName(), n.newPopName()
 	n.take(first, "LPOP q")
 	n.now += 100
 	n.take(second, "LPOP q;PEXPIRE q 1000")
@@ -281,11 +281,11 @@ func TestPopRunsOnlyIfTheOneThatItFollowsDoes(t *testing.T) {
 	for fate, want := range map[string]string{"delivered": `*[:0 :0]`, "withdrawn": `*[:1 :1]`, "missing": `*[:1 :1]`} {
 		n := newSteppingNode(t)
 		n.take(nil, "RPUSH q a;RPUSH {q}2 b")
-		first, second := n.newTakeName(), n.newTakeName()
+		first, second := n.newPopName(), n.newPopName()
 		if fate != "missing" {
 			n.take(first, "LPOP q")
 		}
-		reply := n.submit(command.NameTake(n.payloadOfTake(nil, "LPOP {q}2"), second, first), true)
+		reply := n.submit(command.NamePop(n.payloadOfPop(nil, "LPOP {q}2"), second, first), true)
 		if reply.PutOff != (fate == "missing") {
 			t.Errorf("behind a pop that is to be %s, it is put off: %t", fate, reply.PutOff)
 		}

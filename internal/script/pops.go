@@ -8,16 +8,16 @@ import (
 
 var quotedWord = regexp.MustCompile(`["'\[][A-Za-z]+["'\]]`)
 
-// NamesTake reports whether the commands that the text names make the script a provisional take. See command.ScriptTaking.
-func (s *Source) NamesTake() bool {
-	s.searchedTakes.Do(func() {
+// NamesPop reports whether the commands that the text names make the script a provisional pop. See command.ScriptTaking.
+func (s *Source) NamesPop() bool {
+	s.searchedPops.Do(func() {
 		var taking command.ScriptTaking
 		for _, word := range quotedWord.FindAllString(s.Text, -1) {
 			if spec := command.Lookup([]byte(word[1 : len(word)-1])); spec != nil {
 				taking.Add(spec)
 			}
 		}
-		s.namesTake = taking.IsRevocable()
+		s.namesPop = taking.IsRevocable()
 	})
-	return s.namesTake
+	return s.namesPop
 }

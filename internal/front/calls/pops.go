@@ -9,7 +9,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-// A client without a request ID can't ask again for what its command has removed. So such a take is provisional
+// A client without a request ID can't ask again for what its command has removed. So such a pop is provisional
 // (see package twophase), and the connection gives the verdict, since only it knows whether the reply has a receiver.
 // It takes effect only with that verdict. So later writes to its partition wait for it, and it waits
 // for earlier calls to other partitions, behind whose replies its reply might outstay the client.
@@ -20,7 +20,7 @@ const (
 	// Repeats of one pop share their commits, and have no such bound.
 	mostProvisional = 16
 
-	errTakeWithdrawn = "UNKNOWN the client had hung up, so the command is being withdrawn"
+	errPopWithdrawn = "UNKNOWN the client had hung up, so the command is being withdrawn"
 )
 
 // openPops describes a connection's unanswered pops.
@@ -69,7 +69,7 @@ func (op *Call) giveVerdict() {
 	case op.lacksReceiver():
 		verdict(false)
 		op.DropRest()
-		op.Reply.Body, op.rendered = resp.AppendError(op.Reply.Body[:0], errTakeWithdrawn), false
+		op.Reply.Body, op.rendered = resp.AppendError(op.Reply.Body[:0], errPopWithdrawn), false
 	default:
 		verdict(true)
 	}
@@ -84,9 +84,9 @@ func (op *Call) lacksReceiver() bool {
 	return ln.HasLeft()
 }
 
-// NewTaker returns the means by which the core reaches the gateway that has sent a provisional pop.
-func (op *Call) NewTaker(acceptsEarlyReplies bool) *call.Taker {
-	ln, tag, taker := op.line, op.Tag, new(call.Taker)
+// NewPopOwner returns the means by which the core reaches the gateway that has sent a provisional pop.
+func (op *Call) NewPopOwner(acceptsEarlyReplies bool) *call.PopOwner {
+	ln, tag, taker := op.line, op.Tag, new(call.PopOwner)
 	if tag == pipeline.Untagged {
 		return taker
 	}

@@ -7,8 +7,8 @@ import (
 
 func TestTakeSetsAgreeWithSetsOfBits(t *testing.T) {
 	const versions = 5
-	setOf := func(mask uint) TakeSet {
-		s := TakeSet{UpTo: uint64(bits.Len(mask))}
+	setOf := func(mask uint) PopSet {
+		s := PopSet{UpTo: uint64(bits.Len(mask))}
 		for bit := range s.UpTo {
 			if mask>>bit&1 == 0 {
 				s.Except = append(s.Except, bit+1)

@@ -11,7 +11,7 @@ func TestScriptIsATakeIfItMayRemoveWhatItReturns(t *testing.T) {
 		`redis.call('incr', KEYS[1]) redis.call('expire', KEYS[1], 5) return redis.call('get', KEYS[1])`:              false,
 		`redis.call('zincrby', KEYS[1], 1, ARGV[1]) return redis.call('zpopmin', KEYS[1])`:                            false,
 	} {
-		if got := NewSource([]byte(text)).NamesTake(); got != want {
+		if got := NewSource([]byte(text)).NamesPop(); got != want {
 			t.Errorf("%s: got %t", text, got)
 		}
 	}

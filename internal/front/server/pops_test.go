@@ -64,7 +64,7 @@ func TestOnlyRepeatsOfOnePopStayProvisionalDeepInAPipeline(t *testing.T) {
 		f.sendBeforeMarker(append([]string{"LPOP a", first}, slices.Repeat([]string{"LPOP a"}, depth)...)...)
 		f.backend.OnCore(func() {
 			queue := f.backend.queue
-			if got := len(queue) == depth+2 && !slices.ContainsFunc(queue, func(r *call.Request) bool { return r.Take == nil }); got != want {
+			if got := len(queue) == depth+2 && !slices.ContainsFunc(queue, func(r *call.Request) bool { return r.PopName == nil }); got != want {
 				t.Errorf("behind %s, %d pops have started, and all are provisional: %t", first, len(queue), got)
 			}
 		})
