@@ -233,7 +233,7 @@ func (op *Call) returned() {
 		log.Add(op.Payload, op.Ran, op.sender)
 	}
 	if op.Wait == nil && op.spec != tallowSpec { // those wait by their clients' choice, as a gateway does for news
-		w.counters.NoteLatency(op.Write, w.now-op.startedAt)
+		w.counters.NoteLatency(op.Write, w.now-op.SentAt())
 	}
 	if op.Outcome != call.Done {
 		op.Reply.Body = resp.AppendError(op.Reply.Body[:0], w.host.Explain(op))

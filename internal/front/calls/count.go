@@ -21,7 +21,7 @@ func (op *Call) count() {
 	case spec.Is(command.Blocks) || spec == tallowSpec: // it waits by its client's choice
 		w.counters.NoteRun(spec, failed, op.Ran, 0)
 	default:
-		w.counters.NoteRun(spec, failed, op.Ran, w.now-op.DispatchedAt)
+		w.counters.NoteRun(spec, failed, op.Ran, w.now-op.SentAt())
 	}
 }
 

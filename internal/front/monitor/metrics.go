@@ -59,7 +59,7 @@ func (m Metrics) AddClients(recorder *stats.Recorder) {
 	for name, c := range recorder.Commands() {
 		m.Add("command_calls_total", "Commands that have run, or been queued in a block.", float64(c.Calls), "command", name)
 		m.Add("command_errors_total", "Commands answered with an error, refusals and redirects included.", float64(c.Rejected+c.Failed), "command", name)
-		m.Add("command_wait_seconds_total", "Time from reading commands to answering them.", c.Waited.Seconds(), "command", name)
+		m.Add("command_wait_seconds_total", "Time from the arrival of commands to their answers.", c.Waited.Seconds(), "command", name)
 	}
 }
 
@@ -70,6 +70,6 @@ func (m Metrics) addLatencies(kind string, histogram stats.Histogram) {
 		below += histogram.Buckets[i]
 		buckets[stats.LatencyBound(i).Seconds()] = below
 	}
-	description := m.describe("request_seconds", "Time from reading a request to answering it.", []string{"kind", kind})
+	description := m.describe("request_seconds", "Time from the arrival of a request to its answer.", []string{"kind", kind})
 	m.out <- prometheus.MustNewConstHistogram(description, histogram.Count, histogram.Sum.Seconds(), buckets)
 }

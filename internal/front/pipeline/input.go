@@ -216,3 +216,6 @@ func (p *Pipeline) EndFollowing() {
 
 // SentAt returns when the client sent the next command, as far as is known.
 func (p *Pipeline) SentAt() time.Duration { return p.arrival.sentAt }
+
+// SentAt is [Pipeline.SentAt] for a command that has been dispatched.
+func (c *Command) SentAt() time.Duration { return c.sentAt }

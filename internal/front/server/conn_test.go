@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -156,4 +157,18 @@ func TestAfterTakesNoTagAndMustNameAnEarlierOne(t *testing.T) {
 		c.expectEnd()
 	}
 	f.dial().converse("TALLOW AFTER 0", "-ERR", "GET a", `"2"`)
+}
+
+func TestWaitBehindAConnectionsOwnCommandsIsCounted(t *testing.T) {
+	const stall = 200 * time.Millisecond
+	f := start(t, variants[0], conn.Config{MaxPipeline: 1, PlainWriteTimeout: time.Hour}, newFakeBackend())
+	c, release := f.dial(), f.backend.hold("a")
+	c.send("GET a", "SET b 1")
+	f.eventually("the read has been submitted", func() bool { return f.backend.waiting() == 1 })
+	time.Sleep(stall)
+	release()
+	c.expect("_", "+OK")
+	if took, waited := f.Stats().Writes.Sum, f.Recorder().Commands()["set"].Waited; took < stall || waited < stall {
+		t.Errorf("a write that was held for %v counts as %v in the histogram, and %v for its command", stall, took, waited)
+	}
 }

@@ -21,7 +21,7 @@ const firstLatencyBound = 32 * time.Microsecond
 // LatencyBound returns the upper bound of a bucket.
 func LatencyBound(bucket int) time.Duration { return firstLatencyBound << bucket }
 
-// Histogram counts requests by the time from being read to being answered.
+// Histogram counts requests by the time from their arrival to their answer.
 type Histogram struct {
 	// Buckets are not cumulative. The last one has no upper bound.
 	Buckets [LatencyBuckets + 1]uint64

@@ -23,7 +23,7 @@ type CommandStats struct {
 	Calls    int64 `cbor:"1,keyasint"`
 	Rejected int64 `cbor:"2,keyasint"`
 	Failed   int64 `cbor:"3,keyasint"`
-	// Ran is the time for which they had their partitions, and Waited that from being read to being answered, unless they may block.
+	// Ran is the time for which they had their partitions, and Waited that from their arrival to their answer, unless they may block.
 	Ran    time.Duration `cbor:"4,keyasint"`
 	Waited time.Duration `cbor:"5,keyasint"`
 }
