@@ -208,7 +208,7 @@ pin_valkey() {
 report_strain() {
   local pid peaks=
   for pid in "${pids[@]:3}"; do
-    peaks+=" $(awk '/^VmHWM/ { print int($2 / 1024) }' "/proc/$pid/status")"
+    peaks+=" $(awk '/^VmHWM/ { print int($2 / 1024) }' "/proc/$pid/status" 2>/dev/null || echo gone)"
   done
   echo "so far: $(failovers) failover steps since the load; peak MiB of the nodes and any gateway:$peaks" >&2
 }
