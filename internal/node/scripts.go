@@ -141,9 +141,21 @@ func (l *librarian) refer(ctx context.Context, key, news []byte) {
 	}
 }
 
+// askSelf gives up when ctx ends, as a request to another node does.
+func (l *librarian) askSelf(ctx context.Context, frame []byte) ([]byte, error) {
+	replies := make(chan []byte, 1)
+	go func() { replies <- l.answer(frame) }()
+	select {
+	case reply := <-replies:
+		return reply, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
 func (l *librarian) ask(ctx context.Context, member clustermap.Member, frame []byte) (reply []byte, err error) {
 	if member == l.node.self {
-		return l.answer(frame), nil
+		return l.askSelf(ctx, frame)
 	}
 	if !l.node.Map().Current(member) {
 		return nil, errors.New("the partition has no primary")

@@ -2,10 +2,13 @@ package calls
 
 import (
 	"context"
+	"errors"
 
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
+
+const errNoAnswer command.Error = "CLUSTERDOWN the cluster did not answer in time"
 
 // Go answers the call with the neutral reply or the error reply of work, which runs on a goroutine
 // of its own and may block. The connection's later commands wait for it.
@@ -29,10 +32,24 @@ func (op *Call) Go(write bool, work func(context.Context) ([]byte, error)) {
 	}()
 }
 
-// AnswerAside is Go for work that writes nothing. On a connection that many callers share, it holds up none of the others.
+// GoUntilTimeout is Go for work that writes nothing. Its context also ends if the call's pipeline times out.
+func (op *Call) GoUntilTimeout(work func(context.Context) ([]byte, error)) {
+	ctx, giveUp := context.WithCancel(op.line.Waiting())
+	op.GiveUp = giveUp
+	op.Go(false, func(context.Context) ([]byte, error) {
+		defer giveUp()
+		reply, err := work(ctx)
+		if errors.Is(err, context.Canceled) {
+			err = errNoAnswer
+		}
+		return reply, err
+	})
+}
+
+// AnswerAside is GoUntilTimeout, except that on a connection which many callers share it holds up none of the others.
 func (op *Call) AnswerAside(work func(context.Context) ([]byte, error)) {
 	ln := op.line
-	if op.Go(false, work); ln.Tagged() {
+	if op.GoUntilTimeout(work); ln.Tagged() {
 		ln.pipe.SetBlocker(nil)
 	}
 }

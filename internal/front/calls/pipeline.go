@@ -31,6 +31,9 @@ func (ln *Line) Tagged() bool { return ln.pipe.Mode() != pipeline.Ordered }
 // ServeAsOneServer is [pipeline.Pipeline.ServeAsOneServer].
 func (ln *Line) ServeAsOneServer() { ln.pipe.ServeAsOneServer() }
 
+// IsImpatient is [pipeline.Pipeline.IsImpatient].
+func (ln *Line) IsImpatient() bool { return ln.pipe.IsImpatient() }
+
 // Admit points the call of the command being dispatched at a slot's partition. It returns NotRefused if the call may go on,
 // and has otherwise refused it: for an earlier command's sake, or because its client has left.
 func (op *Call) Admit(slot clustermap.Slot, partition clustermap.PartitionID) command.Refusal {

@@ -47,7 +47,7 @@ func (c *Conn) awaitFinding(wait func(context.Context) *library.Finding) {
 		c.finding = found
 		part.Release()
 	})
-	part.Go(false, func(ctx context.Context) ([]byte, error) {
+	part.GoUntilTimeout(func(ctx context.Context) ([]byte, error) {
 		found = wait(ctx)
 		return nil, nil
 	})

@@ -33,11 +33,16 @@ func (g *gateway) newHandler(c *conn.Conn) conn.Handler {
 
 // MustWait holds back what would leave the stream, within which alone order is kept, and what has no known partition.
 func (h *handler) MustWait(parsed *command.Command) bool {
-	goesInRounds := parsed.GoesInRounds() && !h.conn.Session().Transaction.Open()
+	goesInRounds := h.goesInRounds(parsed) && !h.conn.Session().Transaction.Open()
 	if h.client == nil || parsed.Spec.Is(command.Publishes) { // messages use no stream, and keep their own order
 		return goesInRounds
 	}
 	return goesInRounds || h.protocol != h.conn.Session().Protocol() || h.client.PartitionCount() == 0
+}
+
+// goesInRounds leaves out a poll of a stream behind a plain write, since rounds would keep that pipeline from timing out.
+func (h *handler) goesInRounds(parsed *command.Command) bool {
+	return parsed.GoesInRounds() && (parsed.Waits() || parsed.SpansSlots() || !h.conn.IsImpatient())
 }
 
 // useProtocol picks the client that speaks the connection's protocol, and tells it who is asking.
@@ -79,7 +84,7 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 		h.runOnCluster(op, parsed)
 	case parsed.Spec.Is(command.CarriesStep):
 		op.Refuse("ERR BLOCKSTEP is for Tallow's own client; send MULTI and EXEC")
-	case parsed.GoesInRounds():
+	case h.goesInRounds(parsed):
 		h.runBlocking(op, parsed)
 	case !h.start(op, slot, sizeOf(parsed.Args), parsed.Writes()):
 	case op.Pass(parsed.Spec.Is(command.Brief)):

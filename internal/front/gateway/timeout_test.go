@@ -83,6 +83,7 @@ func TestPipelineWithAPlainWriteEndsWhileItsNodeIsSilent(t *testing.T) {
 	for _, commands := range [][]string{
 		{"INCR stuck"}, {"LPOP stuck"}, {"MSET stuck 1 b 2"}, {"MULTI", "INCR stuck", "EXEC"},
 		{"INCR n", "GET stuck"}, {"INCR n", "MGET stuck b"}, {"INCR n", "WATCH stuck"}, {"INCR n", "ONCE " + id + " LPOP stuck"},
+		{"INCR n", "XREADGROUP GROUP g c STREAMS stuck >"},
 	} {
 		u := connect(t, start(t, Config{
 			Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: time.Hour, QuietAfter: time.Hour, Dial: dial},

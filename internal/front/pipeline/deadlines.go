@@ -81,9 +81,9 @@ func (p *Pipeline) IsImpatient() bool { return p.sent&PlainUpdate != 0 || p.hasT
 // NoteProgress says that the client has output left to read, and so is not waiting for the server.
 func (p *Pipeline) NoteProgress(now time.Duration) { p.movedAt = now }
 
-// noteReturn counts the return of each part of a command as progress.
+// noteReturn counts the return of each part of a command as progress. One that pauses the pipeline is for the next command.
 func (p *Pipeline) noteReturn(c *Command) {
-	if head := p.replies.head; head != nil && c.Is(part) && c.whole == head.whole {
+	if head := p.replies.head; head != nil && c.Is(part) && c.whole == head.whole && c != p.blocker {
 		p.movedAt = p.now
 	}
 	if c.Is(Blocking) { // the commands behind it have waited by their client's choice
@@ -91,9 +91,17 @@ func (p *Pipeline) noteReturn(c *Command) {
 	}
 }
 
+// awaited returns the command whose reply is next, or else what the next one must wait for before it can be dispatched.
+func (p *Pipeline) awaited() *Command {
+	if p.replies.head == nil && p.blocker != nil && p.blocker.Is(part) {
+		return p.blocker
+	}
+	return p.replies.head
+}
+
 // canTimeOut counts input that has not been dispatched as a plain write, since it may have one.
 func (p *Pipeline) canTimeOut() bool {
-	head := p.replies.head
+	head := p.awaited()
 	return p.mode == Ordered && (p.HasPlainWrite() || p.reading != caughtUp) && p.open.underWay > 0 && head != nil && !head.Is(Blocking)
 }
 
@@ -103,7 +111,7 @@ func (p *Pipeline) Due() (due time.Duration) {
 	case p.client != present && p.open.underWay > 0:
 		return p.now + poll
 	case !p.canTimeOut():
-	case p.replies.head.sentAt < p.timedOutAt:
+	case p.awaited().sentAt < p.timedOutAt:
 		due = p.now + poll
 	default:
 		due = max(p.movedAt+p.timeout, p.now+poll)
@@ -126,8 +134,8 @@ func (p *Pipeline) Tick(now time.Duration) {
 	if broken.Rule("C1 progress is half forgotten") {
 		p.movedAt -= poll
 	}
-	head := p.replies.head
-	standsStill := !head.HasReply() && now-p.movedAt >= p.timeout && !broken.Rule("C1 nothing times out")
+	head := p.awaited()
+	standsStill := !head.HasReply() && now-p.movedAt >= p.timeout && now-head.DispatchedAt >= p.timeout/shortWhile && !broken.Rule("C1 nothing times out")
 	if !standsStill && head.sentAt >= p.timedOutAt {
 		return
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -104,6 +105,26 @@ func TestSubscriberRefusedInDoubtIsMadeToAskAgain(t *testing.T) {
 		c.send(name + " news")
 		if rest, err := io.ReadAll(c); err != nil || len(rest) > 0 {
 			t.Fatalf("%s got %q, and then %v", name, rest, err)
+		}
+	}
+}
+
+func TestWaitForAScriptEndsWithItsPipelinesTimeout(t *testing.T) {
+	t.Parallel()
+	ended := make(chan error, 1)
+	scripts := &library.Library{Cache: new(script.Cache), Do: func(ctx context.Context, _ ...[]byte) (resp.Value, error) {
+		<-ctx.Done()
+		ended <- ctx.Err()
+		return resp.Value{}, ctx.Err()
+	}}
+	c := start(t, variants[0], conn.Config{Scripts: scripts, PlainWriteTimeout: shortTimeout}, newFakeBackend()).dial()
+	for _, commands := range [][]string{{"SET b 1"}, nil} {
+		c.send(append(commands, "EVALSHA "+strings.Repeat("0", 40)+" 1 b")...)
+		for range commands {
+			c.expect("+OK")
+		}
+		if c.expect("-TRYAGAIN"); !errors.Is(<-ended, context.Canceled) {
+			t.Errorf("behind %q, only the library's own timeout ended the wait", commands)
 		}
 	}
 }
