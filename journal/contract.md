@@ -68,7 +68,23 @@ It found these in the first version, none of which the 147 tests over real socke
 - After a hang-up, commands followed refusals that had long left.
 - A drain that ended within a declared pipeline ended nothing. To wait for that pipeline's end was worse, since its client may be waiting for replies.
 
+A last search of 12,000 seeds, with 15 million commands, found nothing.
 It does not cover tagged connections, requests that arrive in pieces, or `front/conn` itself.
+
+## Size and cost
+
+`front/conn` is now a session's input and dispatch (2,500 lines). `front/calls` carries commands to their backend and renders replies (2,600), and `front/pacing` slows senders (360). A test holds each under 3,000.
+The code as a whole did not shrink. The pipeline's 1,800 lines and exact rules took about what the guesses had.
+
+The machine was too crowded to compare CPU time. These are the statements that `front`, `proto` and `base` run for one request, by coverage counters:
+
+| request | 0.4.0 | now |
+| --- | --- | --- |
+| `ONCE ZINCRBY`, pipelined | 1,232 | 1,168 |
+| `ZINCRBY`, pipelined | 1,098 | 1,049 |
+| `GET`, pipelined | 1,015 | 968 |
+| `ONCE ZINCRBY`, alone | 1,561 | 1,462 |
+| `GET`, alone | 1,356 | 1,277 |
 
 ## What is not exact
 
@@ -93,3 +109,4 @@ It does not cover tagged connections, requests that arrive in pieces, or `front/
 | Two tests of a write that is dropped after 150 ms and a hang-up | The same after 0.9 s, and `TestWriteOfAClientThatHasLeftRunsButItsPopDoesNot` |
 | `TestPushIsNotSubmittedUntilTheWriteBeforeItInItsPartitionHasRun` | `TestPushSharesACommitWithTheWriteBeforeItInItsPartition`, `TestPushDoesNotPassAWriteThatFindsNoDiskSpace` |
 | `TestNothingRunsBehindAScriptThatALimitStops`, `TestScriptThatKeepsMeetingALimitStopsTheLogOnce`, and one scene of `TestResentScriptsAndStoredRefusals` | A push or `INCR` behind the script in place of a second script, and `TestScriptThatMeetsALimitStopsTheLogOnlyAtLevel5` |
+| `TestOpenBugUpdatesOfManyColdBoardsEndInDoubt`, and the test of L68, which passed whatever happened | Gone. [D31](bugs/D31.md) is a stated limit |

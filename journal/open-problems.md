@@ -45,7 +45,8 @@ Two rules that a change can break without any compiler error: every path that wr
 | problem | where to start |
 | --- | --- |
 | Overloaded by deep pipelines on thousands of cold boards, a gateway served about 18,000 updates where release 0.2 served 28,700, and gave 23 to 31 `UNKNOWN` | [D31](bugs/D31.md), `pipeline/replies.go` |
-| A pipeline of `HSET`, `SADD` and `LPUSH` through the gateway takes three commits. A push keeps no order with an earlier push in another partition | [Shared links](shared-links.md), `conn/stages.go` |
+| The contract for clients without IDs has a few inexact edges, and its simulator leaves out tagged connections and requests that come in pieces | [The contract](contract.md#what-is-not-exact) |
+| A pipeline of `HSET`, `SADD` and `LPUSH` through the gateway takes three commits. A push keeps no order with an earlier push in another partition | [Shared links](shared-links.md), `pipeline/order.go` |
 | ioredis and node-redis see no backups in `CLUSTER SLOTS`. Nor do most clients under TLS, if nodes have IPv4 addresses | [Backup reads](backup-reads.md#listing-the-backups) |
 | Each entry carries its script, so one of 20 KB runs at a fifth of Valkey's rate. The cache of scripts is outside the memory budget | [Scripts](scripts.md) |
 | On 3 MB, `BITCOUNT` has a seventh of Valkey's rate, and `BITOP` half. A dense `PFMERGE` has a seventh. The first random picks from a large hash or set have a twentieth or less | [Timing runs](timing-runs.md) |

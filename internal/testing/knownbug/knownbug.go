@@ -17,14 +17,13 @@ const reportVariable = "TALLOW_TEST_OPEN_BUGS"
 // Expect passes if the bug showed, as symptom describes. Otherwise it fails the test, so that the mark goes when the bug does.
 func Expect(t testing.TB, bug string, symptom error) {
 	t.Helper()
-	ExpectSometimes(t, bug, symptom)
+	report(t, bug, symptom)
 	if symptom == nil {
 		t.Errorf("%s did not show: if it is fixed, make this an ordinary test and take it out of docs/known-issues.md", bug)
 	}
 }
 
-// ExpectSometimes is [Expect] for a bug that depends on timing. It passes whether or not the bug showed.
-func ExpectSometimes(t testing.TB, bug string, symptom error) {
+func report(t testing.TB, bug string, symptom error) {
 	t.Helper()
 	line := fmt.Sprintf("UNEXPECTED PASS %s (%s)", t.Name(), bug)
 	if symptom != nil {
