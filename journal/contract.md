@@ -71,6 +71,15 @@ It found these in the first version, none of which the 147 tests over real socke
 A last search of 12,000 seeds, with 15 million commands, found nothing.
 It does not cover tagged connections, requests that arrive in pieces, or `front/conn` itself.
 
+## A script behind a script
+
+This is a fourth protection that 0.4 gave and users lose. A script that a limit stops as it is applied stops every later write of its pipeline, except scripts of its partition, which are in the log already. `TALLOW PIPELINE` does not help.
+
+| way to stop those too | why not |
+| --- | --- |
+| Stop the log, as level 5 does | It delays every client of the partition, and [doubled or skipped their writes](bugs/L51.md) |
+| Have each script wait for the one before it | 2,000 pipelined scripts took 3.4 s in place of 0.04 s, and so would outlast their client |
+
 ## Size and cost
 
 `front/conn` is now a session's input and dispatch (2,500 lines). `front/calls` carries commands to their backend and renders replies (2,600), and `front/pacing` slows senders (360). A test holds each under 3,000.
@@ -108,5 +117,5 @@ The machine was too crowded to compare CPU time. These are the statements that `
 | Tests of refusals at a full partition, in `front/server` | The same with request IDs, and `TestOverloadDelaysAClientWithoutIDsAndRefusesItNothing` |
 | Two tests of a write that is dropped after 150 ms and a hang-up | The same after 0.9 s, and `TestWriteOfAClientThatHasLeftRunsButItsPopDoesNot` |
 | `TestPushIsNotSubmittedUntilTheWriteBeforeItInItsPartitionHasRun` | `TestPushSharesACommitWithTheWriteBeforeItInItsPartition`, `TestPushDoesNotPassAWriteThatFindsNoDiskSpace` |
-| `TestNothingRunsBehindAScriptThatALimitStops`, `TestScriptThatKeepsMeetingALimitStopsTheLogOnce`, and one scene of `TestResentScriptsAndStoredRefusals` | A push or `INCR` behind the script in place of a second script, and `TestScriptThatMeetsALimitStopsTheLogOnlyAtLevel5` |
+| `TestNothingRunsBehindAScriptThatALimitStops`, `TestScriptThatKeepsMeetingALimitStopsTheLogOnce`, and one scene of `TestResentScriptsAndStoredRefusals` | **Weaker**, and they demanded no guess: a push or `INCR` behind the script in place of [a second script](#a-script-behind-a-script), and `TestScriptThatMeetsALimitStopsTheLogOnlyAtLevel5` |
 | `TestOpenBugUpdatesOfManyColdBoardsEndInDoubt`, and the test of L68, which passed whatever happened | Gone. [D31](bugs/D31.md) is a stated limit |

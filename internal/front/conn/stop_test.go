@@ -15,8 +15,8 @@ func TestGraceOfAStopCountsFromTheReplyOfAWatch(t *testing.T) {
 	server.sessions, server.host.Clock = session.NewHost(session.Config{}), func() time.Duration { return now }
 	w := server.newWorker(transport.Thread{Wake: func() {}})
 	line := w.Open(nil, new(net.TCPAddr), new(net.TCPAddr)).(endpoint).conn
-	at := func(seconds time.Duration) {
-		now = time.Hour + seconds*time.Second
+	at := func(seconds int) {
+		now = time.Hour + time.Duration(seconds)*time.Second
 		w.BeginInput()
 	}
 	config := &line.worker.server.config
