@@ -3,12 +3,14 @@ package gateway
 import (
 	"context"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -35,5 +37,29 @@ func TestResendOfASlowPipelineCountsOnceUnderAnID(t *testing.T) {
 		if got := again.read().String(); got != want {
 			t.Errorf("%s got %s, want %s", pipeline[i], got, want)
 		}
+	}
+}
+
+// The failover waits for the controllers, for longer than the default timeout of a plain write.
+func TestPlainWriteOutwaitsASlowFailoverIfItsTimeoutIsRaised(t *testing.T) {
+	t.Parallel()
+	patience := testcluster.Patience.String()
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_PLAIN_WRITE_TIMEOUT=" + patience, "TALLOW_REQUEST_TIMEOUT=" + patience}})
+	patient := connect(t, cluster.Gateway.Addr)
+	hasty := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{PlainWriteTimeout: conn.DefaultPlainWriteTimeout}}))
+	patient.awaitValue("n", "_")
+	primary, _ := pauseControllers(t, cluster, "n")
+	primary.Kill()
+
+	patient.send("INCR n")
+	for range 2 {
+		hasty.send("INCR {n}other")
+		if got := hasty.read().String(); !strings.HasPrefix(got, "-") {
+			t.Fatalf("under the default timeout a write got %s", got)
+		}
+	}
+	resumeControllers(cluster)
+	if got := patient.read().String(); got != ":1" {
+		t.Errorf("the write that waited got %s", got)
 	}
 }

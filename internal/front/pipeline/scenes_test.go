@@ -1,0 +1,149 @@
+package pipeline
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// These tests fix what the simulator leaves open: it has one node to redirect to, and allows each reply a whole timeout.
+
+// A scene is a connection whose clock is set by hand, in tenths of the timeout. Each of its writes has a partition to itself.
+type scene struct {
+	Owner      // nil, since no write waits
+	pipe       Pipeline
+	now        time.Duration
+	hasUnread  bool
+	unanswered []*Command
+}
+
+func newScene() *scene {
+	s := new(scene)
+	s.pipe.Init(s, 10*time.Second)
+	return s.at(0)
+}
+
+func (*scene) Expire(*Command) bool { return true }
+func (*scene) HasDelivered() bool   { return true }
+func (s *scene) Backlog() Backlog   { return Backlog{IsEmpty: !s.hasUnread, End: 1} }
+
+func (s *scene) at(tenths int) *scene {
+	s.now = time.Hour + time.Duration(tenths)*time.Second
+	return s
+}
+
+func (s *scene) arrive() *scene {
+	s.pipe.Arrive(s.now, s.now, false)
+	return s
+}
+
+func (s *scene) add(traits Traits, staging command.Staging) *Command {
+	c := new(Command)
+	s.pipe.Add(c, s.now)
+	s.pipe.Describe(c, PlainWrite|PlainUpdate|traits, staging, nil)
+	return c
+}
+
+// write starts the next plain write, unless the pipeline refuses it.
+func (s *scene) write() (started bool) {
+	var staging command.Staging
+	staging.AddWrite(0)
+	c := s.add(0, staging)
+	c.Partition, c.Slot, c.Write = clustermap.PartitionID(c.Number), clustermap.Slot(c.Number), true
+	if s.pipe.TakeTurn(c) != (Refusal{}) || s.pipe.Admit(c) != (Refusal{}) {
+		return false
+	}
+	s.pipe.Start(c)
+	s.unanswered = append(s.unanswered, c)
+	return s.pipe.Pass(c, false)
+}
+
+// answer sends the reply of the oldest write.
+func (s *scene) answer(outcome command.Refusal) {
+	c := s.unanswered[0]
+	s.unanswered = s.unanswered[1:]
+	s.pipe.Settle(c, outcome, s.now)
+	s.pipe.Answer(c, false)
+	s.pipe.BeforeSending(s.now, s.hasUnread)
+	s.pipe.Sent(s.now)
+	s.pipe.AfterSending()
+}
+
+func (s *scene) expectExpired(t *testing.T, want ...bool) {
+	t.Helper()
+	s.pipe.Tick(s.now)
+	var got []bool
+	for _, c := range s.unanswered {
+		got = append(got, c.HasExpired())
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("at %v the writes have expired: %v, want %v", s.now-time.Hour, got, want)
+	}
+}
+
+func TestTimeoutEndsTheRestOfItsPipelineSoon(t *testing.T) {
+	s := newScene().arrive()
+	s.hasUnread = true
+	s.write()
+	s.write()
+	s.at(10).expectExpired(t, true, false)
+	s.answer(command.InDoubt)
+	if !s.write() {
+		t.Fatal("the first timeout refused all that is unread")
+	}
+	s.at(11).expectExpired(t, true, false)
+	s.answer(command.InDoubt)
+	if !s.write() {
+		t.Fatal("a timeout of the first round refused all that is unread")
+	}
+	s.at(12).expectExpired(t, true, false)
+	s.answer(command.InDoubt)
+	if s.write() {
+		t.Fatal("the pipeline gets a third round")
+	}
+}
+
+func TestTimeoutSparesALaterCallerOnTheSameConnection(t *testing.T) {
+	s := newScene()
+	s.arrive().write()
+	s.at(8).arrive().write()
+	s.at(10).expectExpired(t, true, false)
+	s.answer(command.InDoubt)
+	s.at(17).expectExpired(t, false)
+	s.at(18).expectExpired(t, true)
+}
+
+func TestEachReplyRenewsTheTimeout(t *testing.T) {
+	s := newScene().arrive()
+	s.write()
+	s.write()
+	s.at(9).expectExpired(t, false, false)
+	s.answer(command.NotRefused)
+	s.at(18).expectExpired(t, false)
+	s.at(19).expectExpired(t, true)
+}
+
+// A message that went along with one of two writes could pass the other.
+func TestAMessageFollowsRedirectsOnlyToOneNode(t *testing.T) {
+	targets := []clustermap.NodeID{1, 2, 2}
+	for _, answered := range [][]int{{0, 1, 2}, {2, 1, 0}, {1, 0, 2}} {
+		for since, want := range map[uint64]Refusal{1: outOfTurn, 2: {command.Redirected, 3, 2}, 4: {}} {
+			s := newScene().arrive()
+			for range targets {
+				s.write()
+			}
+			for _, i := range answered {
+				s.unanswered[i].MovedTo = targets[i]
+				s.pipe.Settle(s.unanswered[i], command.Redirected, s.now)
+			}
+			message := s.add(Message|Publisher, command.Staging{})
+			message.Since, message.Partition = since, NoPartition
+			if got := s.pipe.Admit(message); got != want {
+				t.Errorf("with answers in the order %v, a message behind the writes from %d got %+v", answered, since, got)
+			}
+		}
+	}
+}
