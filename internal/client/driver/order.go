@@ -62,6 +62,16 @@ func (q *partitionQueue) abortFrom(first *request, cause error, abandon bool) {
 	}
 }
 
+// isBehindAborted reports whether the request before a new one in its stream has been aborted, and has not ended yet.
+// A preflight does not count. It can outlive its pop, whose caller has its error by then, and may be sending something new.
+func (r *request) isBehindAborted() bool {
+	earlier := r.prev
+	for earlier != nil && earlier.kind == preflight {
+		earlier = earlier.prev
+	}
+	return earlier != nil && earlier.abortCause != nil && earlier.stream == r.stream
+}
+
 // dropAborted ends the requests that follow one which was given up, unless they are in flight.
 func (q *partitionQueue) dropAborted() {
 	q.hasAborted = false

@@ -226,3 +226,27 @@ func TestNodeThatHasIgnoredOneExpiryGetsNoGraceForTheNext(t *testing.T) {
 		t.Error("a silent node is waited for again")
 	}
 }
+
+// The client has both refusals, so its next command is new.
+func TestPreflightThatOutlivesItsPopStopsNoNewCommand(t *testing.T) {
+	f := newFakeCluster(t)
+	f.showsPreflights.Store(true)
+	node, stream, turn := f.nodes[0], f.client(Options{QuietAfter: time.Hour}).Stream(), firstTurn()
+	first := send(t, stream.InTurn(turn), "EVAL", "first", "1", "k")
+	node.expect("EXISTS k").reply(":1")
+	script := node.expect("EVAL first 1 k")
+	turn.Number = 2
+	second := send(t, stream.InTurn(turn), "EVAL", "second", "1", "k")
+	preflight := node.expect("EXISTS k")
+	script.reply("-OOM")
+	_ = first.wantError(t, "OOM")
+	_ = second.wantError(t, "TRYAGAIN")
+
+	turn.Number = 3
+	_ = send(t, stream.InTurn(turn), "SET", "k", "follows").wantError(t, "TRYAGAIN")
+	turn.Number, turn.Since = 4, 4
+	next := send(t, stream.InTurn(turn), "SET", "k", "new")
+	preflight.reply(":1")
+	node.expect("SET k new").reply("+OK")
+	next.wantReply(t, "+OK")
+}

@@ -168,7 +168,7 @@ func (q *partitionQueue) add(r *request, now instant) {
 	if q.key.isOfStream() && r.kind == placeholder {
 		r.place.lookBack(r)
 	}
-	if r.prev != nil && r.prev.abortCause != nil && r.prev.stream == r.stream {
+	if r.isBehindAborted() {
 		q.abortFrom(r, errOutOfTurn, false)
 	}
 	if q.unsent == nil {
