@@ -99,6 +99,7 @@ The machine was too crowded to compare CPU time. These are the statements that `
 
 - A refusal may lie in the kernel, since its client does not read. If the server is then frozen, it can't tell whether input came before that refusal left, and takes it for new.
 - A node or gateway that resumes after a pause can start a held write before its event loop has seen the hang-up.
+- A gateway's cancel can [reach a stalled node too late](bugs/late-cancel.md).
 - A message that the relay already has is not recalled, so it may be sent after its `UNKNOWN`, or after its client has left.
 - The portable transport can't look into a socket. It takes a full read for a sign of more input, and dates input by when it was read.
 - At a gateway, a read of streams without `BLOCK` keeps its own timeout if it spans slots, or if it is an `XREADGROUP` that no plain write precedes. A change of users and `SCRIPT FLUSH` keep theirs too. Nothing behind any of them starts meanwhile.
@@ -119,3 +120,20 @@ The machine was too crowded to compare CPU time. These are the statements that `
 | `TestPushIsNotSubmittedUntilTheWriteBeforeItInItsPartitionHasRun` | `TestPushSharesACommitWithTheWriteBeforeItInItsPartition`, `TestPushDoesNotPassAWriteThatFindsNoDiskSpace` |
 | `TestNothingRunsBehindAScriptThatALimitStops`, `TestScriptThatKeepsMeetingALimitStopsTheLogOnce`, and one scene of `TestResentScriptsAndStoredRefusals` | **Weaker**, and they demanded no guess: a push or `INCR` behind the script in place of [a second script](#a-script-behind-a-script), and `TestScriptThatMeetsALimitStopsTheLogOnlyAtLevel5` |
 | `TestOpenBugUpdatesOfManyColdBoardsEndInDoubt`, and the test of L68, which passed whatever happened | Gone. [D31](bugs/D31.md) is a stated limit |
+
+### A second reading
+
+Someone who wrote none of this compared each of those tests with its replacement. Most scenes are covered as strictly, or ended with the guess that they tested. These were not:
+
+| test | finding |
+| --- | --- |
+| `TestAMessageFollowsRedirectsOnlyToOneNode` | It demanded no guess. The simulator has one node to redirect to, and passed with the rule removed. Restored in `pipeline/scenes_test.go` |
+| `TestTimeoutEndsTheRestOfItsPipelineSoon`, `TestTimeoutSparesALaterCallerOnTheSameConnection` | Likewise. The simulator allows each reply a whole timeout, so it passed when a timeout ended nothing else. Both are restored there, with `TestEachReplyRenewsTheTimeout` |
+| `TestPlainWritesOutwaitASlowFailover` | It had no successor, and no test raised the timeout of a real process. `TestPlainWriteOutwaitsASlowFailoverIfItsTimeoutIsRaised` does |
+| `TestNothingRunsBehindAScriptThatALimitStops` | Its replacement is weaker, and the old one demanded no guess. A second script now runs behind the stopped one, in 799 of 800 tries, where 0.4.0 refused it. The manual lists this as a limit. To wait would cost each script of a pipeline a commit |
+
+Raw connections were also checked against the rules, at nodes and gateways, with and without TLS, through kills, pauses and moves. In five million commands none was lost, doubled, out of order, or refused although it ran.
+Directed scenes found [a needless refusal](bugs/leftover-preflight.md) and [a late write](bugs/late-cancel.md). They also showed two costs of rule 2, with no fault:
+
+- A client that closes only its sending side, and still reads, loses what has not started within 0.9 s. Of 2,000 pairs of `INCR` and `GET`, 413 ran at a gateway, and the rest got errors. Release 0.4.0 ran all.
+- `GETSET`, `SET` with `GET` and a script that pops are dropped if their client closes at once. Release 0.4.0 ran them.
