@@ -35,6 +35,8 @@ reads two streams can then pass a longer waiter, or be passed. Tallow keeps thei
 `TestBlockedClientsAreServedAsByValkey` plays seeded scenes on Valkey 9.1, at a node and at the gateway, and compares every reply and the keys afterwards.
 A scene has 2 to 7 waiters, with and without request IDs, and a pipeline of pushes, pops, moves, blocks, scripts, renames and wrong types.
 
+4,800 scenes agree. Earlier runs found three mistakes in the new code: a read that was logged past the lock check, a read that passed a waiter, and keys ordered by their first change and not their creation.
+
 Jobs taken in a second through a gateway, on a very busy machine where a commit took about 2.5 ms. The two versions ran alternately, three times each.
 
 | producers, and workers on one key | before | after |
@@ -63,8 +65,16 @@ So any rule that serves B at all passes A in some run, and a timer only chooses 
 The timer is gone. A waiter takes its place, by the time at which it began, as soon as it reaches the primary. The waiters of one gateway or Go client return in order on one link
 (`driver/blocking_line.go`). The proof does not cover those, or a plain pop through the waiter's own gateway: see [what is still open](bugs/M12.md).
 
-Without the timer, a checker found three swaps among one gateway's waiters, in 3,500 scenes under faults. Two causes were found by reading, and fixed. A node could refuse a round and hold the next,
-so a refused round now recalls those behind it. And a stopping gateway let its waiters go without their turn.
+The timer had hidden four races in that line. Without it, a checker saw 5 swaps in 7,000 scenes under faults, and then 2 in 6,600. After these fixes it saw none in 10,900, on three and five copies.
+
+| race | fix |
+| --- | --- |
+| A node refused one round and held the next | A refused round recalls those behind it |
+| A stopping gateway let its waiters go without their turn | They still wait for it |
+| A waiter in doubt ended with an ordinary pop | It ends with a fence, which takes nothing |
+| All were refused at once, and a later one saw the round ahead of it as still under way | A round counts as answered when the link reads its reply |
+
+Only the last was traced, in both swaps that had logs. The others were found by reading.
 
 **`$` is only as exact as time is known.** A reader's gateway is cut off, and takes `XREAD $` at time t. In one run another client's `XADD` is answered just before t, and the
 reader must not get that entry. In another the `XADD` is sent just after t, and it must. Shift the gateway's clock and its packets' delays by the difference, and every process sees

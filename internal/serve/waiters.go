@@ -66,7 +66,7 @@ type line struct {
 	isExact bool
 	// isSeenEmpty says that a waiter has found nothing there since it last changed. That stands in for a key which is not in memory.
 	isSeenEmpty bool
-	// lastWrite is the latest entry that may change it, and changedAt orders the keys that this entry has changed.
+	// lastWrite is the latest entry that may change it, and changedAt orders the keys that this entry has created.
 	lastWrite clustermap.Seq
 	changedAt uint64
 	// readsFollow is an entry that a read must not pass, since the push that it follows from may have been answered.

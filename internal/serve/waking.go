@@ -112,9 +112,7 @@ func (a *admission) noteLogged(p *pending) {
 	case w != nil && w.Write:
 		ws.move(w, running)
 		for _, l := range w.lines {
-			if l.lastWrite <= a.replica.Applied() {
-				l.readsFollow, a.lastToFollow = p.at.Seq, p.at.Seq
-			}
+			l.readsFollow, a.lastToFollow = p.at.Seq, p.at.Seq
 			ws.noteWrite(l, p.at.Seq)
 		}
 	}

@@ -4,7 +4,7 @@
 
 **Still open.** A plain pop can pass a waiter of its own gateway, which travels on another link. So can a waiter of the other RESP version.
 The same gap opens for one round trip when a wait outlasts its round of two minutes. A fix needs the node to acknowledge that it has parked a round, and the gateway to hold that slot's pops until then.
-One swap of a gateway's own waiters, while a node's replies were being lost, was not traced. It may be a round that took its element before its recall arrived.
+A round that is refused just before its node begins to serve can also be passed by one that takes its element before the recall arrives. That has not been seen.
 
 Found by the review of c65b260.
 

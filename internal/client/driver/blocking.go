@@ -18,7 +18,7 @@ import (
 
 // A blocking pop waits at its primary in rounds, each under a request ID. A round that finds nothing leaves its ID unused.
 // If a round's outcome is lost, its ID is kept until a reply is stored under it: by a later round that pops, by the same
-// command as an ordinary write, which never waits, or by a fence once the caller has left. So no copy that is still on its way can take anything.
+// command as an ordinary write, which never waits, or by a fence. So no copy that is still on its way can take anything.
 
 // ErrHungUp is the cause with which a gateway ends the context of a blocking command whose reply nobody can receive.
 var ErrHungUp = errors.New("the client has hung up")
@@ -149,7 +149,9 @@ func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 		case err != nil && now() < b.deadline:
 			b.client.findPrimary(ctx, b.Key, err)
 			continue
-		case err != nil, b.mustUseID():
+		case err == nil && b.doubtful && !b.hasCallersID(): // an ordinary pop could pass the waiters ahead of it
+			reply, err = b.withdraw(ctx)
+		case err != nil, b.hasCallersID() && b.isOver():
 			isStored = true
 			if reply, err = b.storeReply(ctx); err != nil && ctx.Err() != nil {
 				continue
@@ -171,14 +173,6 @@ func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 		}
 	}
 	return nil, b.failure(ctx.Err())
-}
-
-// mustUseID reports whether a reply must be stored after a round that has found nothing.
-func (b *blockingPop) mustUseID() bool {
-	if b.hasCallersID() {
-		return b.isOver()
-	}
-	return b.doubtful
 }
 
 // wrapped returns some arguments under a request ID, which may be nil, and the command's IFVERSION.

@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -42,11 +43,9 @@ type waitLine struct {
 type linePlace struct {
 	line          *waitLine
 	ahead, behind *linePlace
-	// site and link are those of its unanswered round, if it has one.
-	site *waitSite
-	link *duplex.Link
-	// recall cancels that round. sawFailures is the line's count as of its turn.
-	recall      func()
+	// round is nil unless it has one that has neither ended nor been recalled.
+	round *sentRound
+	// sawFailures is the line's count as of its turn.
 	sawFailures int
 	// moved tells it that the one ahead has sent a round, or left.
 	moved chan struct{}
@@ -94,28 +93,42 @@ func (p *linePlace) leave() {
 	})
 }
 
-// noteRound is told where a round has been sent, and how to cancel it.
-func (p *linePlace) noteRound(site *waitSite, link *duplex.Link, recall func()) {
+// A sentRound is one that is on its way to a node, or waits there.
+type sentRound struct {
+	site *waitSite
+	link *duplex.Link
+	// isAnswered is set as the link reads the reply, and so before that of any later round.
+	isAnswered *atomic.Bool
+	recall     func()
+}
+
+// isLive does not wait for the round's own goroutine to notice its end.
+func (r *sentRound) isLive() bool {
+	return r != nil && !r.isAnswered.Load() && r.link.Life().Err() == nil && !r.site.isDeserted()
+}
+
+// noteRound is told of a round that has been sent.
+func (p *linePlace) noteRound(round *sentRound) {
 	p.change(func() {
 		if p.ahead != nil && p.sawFailures != p.line.failures { // that may have been one ahead, since it got its turn
-			recall()
+			round.recall()
 			return
 		}
-		p.site, p.link, p.recall = site, link, recall
+		p.round = round
 	})
 }
 
 // endRound is told when that round has ended.
 func (p *linePlace) endRound(hasFailed bool) {
 	p.change(func() {
-		if hasFailed && p.link != nil {
+		if hasFailed && p.round != nil {
 			p.line.failures++
-			for later := p.behind; later != nil && later.link != nil; later = later.behind {
-				later.recall()
-				later.site, later.link = nil, nil
+			for later := p.behind; later != nil && later.round != nil; later = later.behind {
+				later.round.recall()
+				later.round = nil
 			}
 		}
-		p.site, p.link = nil, nil
+		p.round = nil
 	})
 }
 
@@ -143,16 +156,15 @@ func (p *linePlace) isFirst() bool {
 	return p.ahead == nil
 }
 
-// hasTurn does not wait for the one ahead to notice that its round is lost.
+// hasTurn reports whether a round that is sent now would follow that of the one ahead.
 func (p *linePlace) hasTurn() bool {
 	if p == nil {
 		return true
 	}
 	p.line.all.mu.Lock()
 	defer p.line.all.mu.Unlock()
-	ahead := p.ahead
 	p.sawFailures = p.line.failures
-	return ahead == nil || ahead.link != nil && ahead.link.Life().Err() == nil && !ahead.site.isDeserted()
+	return p.ahead == nil || p.ahead.round.isLive()
 }
 
 // awaitTurn returns early if the pop can wait no longer. One whose wait has been cut short still has a while to return to its place.

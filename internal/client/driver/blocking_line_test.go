@@ -1,8 +1,10 @@
 package driver
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -84,5 +86,57 @@ func TestRoundsBehindOneThatIsRefusedAreRecalled(t *testing.T) {
 		if round := receive(t, rounds); !strings.HasSuffix(round.String(), fmt.Sprint(" ", 1000+i)) {
 			t.Fatalf("round %d is %q", i, round)
 		}
+	}
+}
+
+// A primary refuses all its waiters at once, and their goroutines hear of that in any order.
+func TestWaiterHasNoTurnBehindARoundWhoseRefusalHasOnlyBeenRead(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{QuietAfter: time.Hour})
+	first, _ := c.identity.waitLines.join(c, 0)
+	second, _ := c.identity.waitLines.join(c, 0)
+	round := &sentRound{site: new(waitSite), link: c.parkLinkTo(c.options.Seeds[0]), isAnswered: new(atomic.Bool)}
+	if first.noteRound(round); !second.hasTurn() {
+		t.Fatal("it has no turn behind a round that is under way")
+	}
+	if round.isAnswered.Store(true); second.hasTurn() {
+		t.Error("it would pass the first")
+	}
+}
+
+func TestWaiterOfAStoppingGatewayStillAwaitsItsTurn(t *testing.T) {
+	f := newFakeCluster(t)
+	c, gate := f.client(Options{QuietAfter: time.Hour}), make(chan struct{})
+	block(t.Context(), c.Gated(func() { gate <- struct{}{}; <-gate }), "BLPOP q 1000")
+	<-gate
+	waiting, stop := context.WithCancel(t.Context())
+	stop()
+	block(t.Context(), c.WaitingWhile(waiting), "BLPOP q 1001")
+	time.Sleep(10 * roundPause) // in which it could pass
+	gate <- struct{}{}
+	if round := receive(t, f.probes); !strings.HasSuffix(round.String(), " 1000") {
+		t.Errorf("the first round is %q", round)
+	}
+}
+
+func TestWaiterInDoubtThatHasFoundNothingEndsWithoutAPop(t *testing.T) {
+	f := newFakeCluster(t)
+	var rounds atomic.Int32
+	others := make(chan call, 16)
+	f.setHandler(func(c call) {
+		switch {
+		case c.args[0] == "ONCE":
+			others <- c
+		case c.args[1] != "PARK":
+			c.reply(":0")
+		case rounds.Add(1) == 1:
+			c.reply("-UNKNOWN")
+		default:
+			c.reply("+OK")
+		}
+	})
+	block(t.Context(), f.client(Options{QuietAfter: time.Hour}).Caller, "BLPOP q 0")
+	if last := receive(t, others); !strings.HasSuffix(last.String(), "EXISTS q") {
+		t.Errorf("its ID was used up by %q", last)
 	}
 }

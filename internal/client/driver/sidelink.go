@@ -87,7 +87,7 @@ func (c *Client) park(ctx, waiting context.Context, place *linePlace, provisiona
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	defer context.AfterFunc(ctx, cancel)()
-	place.noteRound(b, link, end)
+	place.noteRound(&sentRound{b, link, &isAnswered, end})
 	inLineBy := now() + heldRound // many return together, and their primary must first put them in order
 	defer context.AfterFunc(waiting, func() {
 		select {

@@ -75,7 +75,7 @@ func (k *Key) touch() {
 	if !k.rewrites.hasRecord {
 		k.chargeRecord()
 	}
-	if report := k.tx.partition.KeyChanged; report != nil && !k.changed {
+	if report := k.tx.partition.KeyChanged; report != nil && !k.exists() {
 		report(k.name())
 	}
 	k.changed = true

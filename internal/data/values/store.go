@@ -149,7 +149,7 @@ type Partition struct {
 	// carrier is the open Tx, while its run carries a key's record.
 	carrier *Tx
 	sweep   sweep
-	// KeyChanged, if set, is told of each key when it is first changed and when it is saved, even if that is taken back later.
+	// KeyChanged, if set, is told of each key when it is created and when it is saved, even if that is taken back later.
 	KeyChanged func(name []byte)
 	// warmings counts the chores from warming that have not ended.
 	warmings int

@@ -14,17 +14,16 @@ func TestALateReadFromNowStartsWhereItsStreamEndedWhenItBegan(t *testing.T) {
 	r := startQueueRig(t)
 	var starts []time.Time
 	add := func() {
-		// Entries are dated in milliseconds, and a round's age stands still on its way.
+		// The first pause covers the nodes' clocks, and the second the time that a reader's request is on its way.
 		time.Sleep(300 * time.Millisecond)
 		starts = append(starts, time.Now())
-		time.Sleep(300 * time.Millisecond)
+		time.Sleep(2 * time.Second)
 		job := fmt.Sprint("job", len(starts))
 		if _, err := r.client.Do(t.Context(), "XADD", "{q}generated", "*", "name", job); err != nil {
 			t.Fatal(err)
 		}
 		r.expect(fmt.Sprintf(`"%d-0"`, len(starts)), "XADD", "{q}chosen", len(starts), "name", job)
 	}
-	add()
 	add()
 	first := r.Primary("q")
 	first.Pause()

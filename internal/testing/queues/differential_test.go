@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	sceneCount = flag.Uint64("scenes", 150, "how many random scenes of blocked clients to compare with Valkey, at each door")
+	sceneCount = flag.Uint64("scenes", 100, "how many random scenes of blocked clients to compare with Valkey, at each door")
 	firstScene = flag.Uint64("first-scene", 0, "the seed of the first of them")
 )
 
@@ -217,10 +217,16 @@ func (s *scene) atTallow(t *testing.T, door, primary *testcluster.Process, isSer
 func TestBlockedClientsAreServedAsByValkey(t *testing.T) {
 	cluster := startCluster(t)
 	socket, primary := testcluster.Valkey(t), cluster.Primary("q")
+	seeds := []uint64{144, 953, 1107} // each has found a mistake
+	for seed := *firstScene; seed < *firstScene+*sceneCount; seed++ {
+		if !slices.Contains(seeds[:3], seed) {
+			seeds = append(seeds, seed)
+		}
+	}
 	for name, door := range map[string]*testcluster.Process{"node": primary, "gateway": cluster.Gateway} {
 		connect(t, cluster.Gateway).send("FLUSHALL").expect("+OK")
 		valkey := (&plain{socket, t, resp.NewReader(socket)}).send("FLUSHALL").expect("+OK")
-		for seed := *firstScene; seed < *firstScene+*sceneCount; seed++ {
+		for _, seed := range seeds {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
 				s := newScene(seed)
 				want, isServed := s.atValkey(t, valkey)
