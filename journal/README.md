@@ -104,6 +104,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [convoys](convoys.md): A gateway commits blocks that want the same keys together.
 - [referrals](referrals.md): A request ID whose block must be decided in another slot stores a referral to it.
 - [scripts](scripts.md): Each entry carries its script, which every replica runs under the same limits.
+- [functions](functions.md): `FCALL` reads the libraries anew, and then runs as a script.
 - [script-meter](script-meter.md): A script's work is made to fit its price, since old logs keep the old prices.
 - [blocking-pops](blocking-pops.md): A pop waits at the primary, and is logged right behind the push.
 - [waiter-order](waiter-order.md): The primary runs Valkey's loop on a forecast of the log's end, and pauses where it can't forecast.

@@ -76,7 +76,8 @@ func (t *table) lookup(args []any) (*spec, []any) {
 
 // changesSettings finds the commands that could undo a later one, although no flag says that they write.
 func changesSettings(args []any) bool {
-	return len(args) > 1 && slices.Contains([]string{"acl setuser", "acl deluser", "script flush"}, strings.ToLower(text(args[0])+" "+text(args[1])))
+	changes := []string{"acl setuser", "acl deluser", "script flush", "function load", "function delete", "function flush", "function restore"}
+	return len(args) > 1 && slices.Contains(changes, strings.ToLower(text(args[0])+" "+text(args[1])))
 }
 
 var wrapperWidths = map[string]int{"once": 2, "ifversion": 2, "strict": 1}

@@ -18,7 +18,8 @@ import (
 //	packed | digest (40) | encoding (1) | text |
 //
 // Only the digest is there if the script was not known.
-const plainEncoding, zstdEncoding = 0, 1
+// The encoding of a long command.FunctionScript leaves its first line plain, and compresses the rest.
+const plainEncoding, zstdEncoding, functionEncoding = 0, 1, 2
 
 // longestPlain is about where compression begins to pay.
 const longestPlain = 128
@@ -56,6 +57,8 @@ func NewSource(text []byte) *Source {
 	s.Packed = bytes.Clone(s.Digest[:])
 	if len(text) <= longestPlain {
 		s.Packed = append(append(s.Packed, plainEncoding), text...)
+	} else if line, code, ok := bytes.Cut(text, []byte("\n")); ok && bytes.HasPrefix(line, []byte(command.FunctionMark)) {
+		s.Packed = compressor().EncodeAll(code, append(append(s.Packed, functionEncoding), text[:len(line)+1]...))
 	} else {
 		s.Packed = compressor().EncodeAll(text, append(s.Packed, zstdEncoding))
 	}
@@ -79,12 +82,17 @@ func Unpack(packed []byte) *Source {
 	text, err := packed[len(packed)-in.Len():], in.Err()
 	if err == nil && encoding == zstdEncoding {
 		text, err = decompressor().DecodeAll(text, nil)
+	} else if line, code, ok := bytes.Cut(text, []byte("\n")); ok && encoding == functionEncoding && bytes.HasPrefix(line, []byte(command.FunctionMark)) {
+		text, err = decompressor().DecodeAll(code, bytes.Clone(text[:len(line)+1]))
 	}
 	if err != nil || len(text) > command.MaxScriptBytes || command.DigestOf(text) != digest {
 		return nil
 	}
 	return &Source{Digest: digest, Text: string(text), Packed: bytes.Clone(packed)}
 }
+
+// TextBytes returns Text without copying it. The caller must not change it.
+func (s *Source) TextBytes() []byte { return bytesOf(s.Text) }
 
 // MayPublish is [luatext.MayPublish]. It takes long for a long text, until IsSearched.
 func (s *Source) MayPublish() bool {

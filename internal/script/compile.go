@@ -31,9 +31,12 @@ type Program struct {
 	// level is the feature level whose rules and prices it follows.
 	level    clustermap.Level
 	readOnly bool
-	tokens   int
-	looks    int // that the compiler took at names and constants
-	size     int // about the memory that it takes
+	// isLibrary says that the program is a library, and function is then the one to call.
+	isLibrary bool
+	function  string
+	tokens    int
+	looks     int // that the compiler took at names and constants
+	size      int // about the memory that it takes
 	// mostUpvalues is the most that one of its functions has.
 	mostUpvalues int
 	// callees says what kind of thing each name is that the script calls, for errors.
@@ -61,17 +64,25 @@ type Compilation struct {
 }
 
 func compileScript(source string, level clustermap.Level) *Compilation {
+	if call, isFunction := strings.CutPrefix(source, command.FunctionMark); isFunction && level >= clustermap.Level6 {
+		return compileFunction(call, level)
+	}
 	body, readOnly, failure := cutShebang(source)
 	if failure != "" {
 		return &Compilation{Failure: failure, Steps: len(source) / bytesPerStep}
 	}
 	p, err := compile(body, chunkName, level)
-	steps := len(source)/bytesPerStep + p.tokens/2 + p.looks/looksPerStep/stepsPerHostStep
+	steps := p.steps(source)
 	if err != nil {
 		return &Compilation{Failure: command.Error("ERR Error compiling script (new function): " + err.Error()), Steps: steps}
 	}
 	p.readOnly = readOnly
 	return &Compilation{Program: p, Steps: steps}
+}
+
+// steps is for Compilation.Steps.
+func (p *Program) steps(source string) int {
+	return len(source)/bytesPerStep + p.tokens/2 + p.looks/looksPerStep/stepsPerHostStep
 }
 
 // cutShebang takes off a first line such as "#!lua flags=no-writes", but leaves its line break.

@@ -8,7 +8,7 @@ import (
 
 // BuiltinNames returns the name of each function in Go that a script can reach.
 func BuiltinNames() (names []string) {
-	m := newMachine()
+	m := newMachine(false)
 	note := func(key, v value) {
 		name := key.String()
 		if v.Type() == lua.LTFunction && !strings.HasPrefix(name, "server.") {

@@ -13,11 +13,11 @@ import (
 // maxResults is the most values that a builtin returns.
 const maxResults = 8000
 
-func (m *machine) openGlobals() {
+func (m *machine) openGlobals(forLibraries bool) {
 	m.strings = m.stringLibrary()
 	m.stringsMeta = m.library(nil, map[string]value{"__index": m.strings.value()})
 	server, next, step := m.serverLibrary(), m.function("next", (*machine).next), m.function("ipairs", (*machine).nextIndex)
-	globals := m.library(builtins{
+	functions := builtins{
 		"assert": (*machine).assert, "error": (*machine).error, "pcall": (*machine).pcall, "xpcall": (*machine).xpcall,
 		"getmetatable": (*machine).getMetatable, "setmetatable": (*machine).setMetatable,
 		"rawequal": (*machine).rawEqual, "rawset": (*machine).rawSet,
@@ -29,14 +29,21 @@ func (m *machine) openGlobals() {
 		"type":   func(m *machine) int { return m.give(text(typeName(m.anyArg(1)))) },
 		"pairs":  func(m *machine) int { return m.give(next, m.tableArg(1).value(), lua.LNil) },
 		"ipairs": func(m *machine) int { return m.give(step, m.tableArg(1).value(), number(0)) },
-	}, map[string]value{
-		"_VERSION": text("Lua 5.1"), "KEYS": m.keys.value(), "ARGV": m.args.value(), "next": next,
+	}
+	constants := map[string]value{
+		"_VERSION": text("Lua 5.1"), "next": next,
 		"redis": server.value(), "server": server.value(),
 		"string": m.strings.value(), "table": m.tableLibrary().value(), "math": m.mathLibrary().value(),
 		"coroutine": m.coroutineLibrary().value(), "os": m.library(builtins{"clock": (*machine).clock}, nil).value(),
 		"bit": m.bitLibrary().value(), "struct": m.structLibrary().value(),
 		"cjson": m.jsonLibrary(&m.json).value(), "cmsgpack": m.messagePackLibrary().value(),
-	})
+	}
+	if forLibraries {
+		server.add(text("register_function"), m.function("register_function", (*machine).registerFunction))
+	} else {
+		constants["KEYS"], constants["ARGV"] = m.keys.value(), m.args.value()
+	}
+	globals := m.library(functions, constants)
 	globals.add(text("_G"), globals.value())
 	globals.meta = m.library(builtins{"__index": (*machine).missingGlobal}, nil)
 

@@ -53,6 +53,7 @@ func (m *machine) refuseUnless(condition bool, message string) {
 }
 
 func (m *machine) callCommand(raises bool) int {
+	m.refuseUnless(!m.registration.isOpen, "ERR a library can call commands only within its functions")
 	m.spend(commandCost)
 	var reply []byte
 	if refusal := m.parseCommand(); refusal != "" {

@@ -65,11 +65,12 @@ type session struct {
 	identities map[value]int
 	identified []value // the keys of identities, in order
 	// coroutines are those that have started and not ended.
-	coroutines []*coroutine
-	running    *coroutine
+	coroutines   []*coroutine
+	running      *coroutine
+	registration registration
 }
 
-func newMachine() *machine {
+func newMachine(forLibraries bool) *machine {
 	m := &machine{Context: context.Background()}
 	m.root = lua.NewState(lua.Options{SkipOpenLibs: true, RegistrySize: 128, CallStackSize: 1})
 	m.root.G.MainThread = m.root
@@ -77,7 +78,7 @@ func newMachine() *machine {
 	m.openOperators()
 	m.keys, m.args = m.bareTable(), m.bareTable()
 	m.null = &lua.LUserData{Metatable: m.operators}
-	m.openGlobals()
+	m.openGlobals(forLibraries)
 	return m
 }
 
@@ -95,19 +96,31 @@ func (m *machine) begin(host Host, p *Program, request *Request) {
 	m.meter, m.json = freshMeter, defaultJSON
 	m.mostUpvalues = p.mostUpvalues
 	m.random.seed(int32(request.Seed>>32 ^ request.Seed*0x9e3779b1))
-	m.onDraw = request.OnDraw
+	m.onDraw, m.registration.onRegister = request.OnDraw, request.onRegister
 	m.input = [...][][]byte{request.Keys, request.Args}
 }
 
 // run returns the script's reply.
 func (m *machine) run() []byte {
-	m.fill(m.args, m.input[1], m.fill(m.keys, m.input[0], make([]byte, 0, usualInputBytes)))
+	if m.program.isLibrary {
+		return m.runFunction()
+	}
+	m.fillInput()
 	m.entry.Proto = m.program.proto
 	thread := m.main
 	m.main = nil // unless it ends well
+	return m.runOn(thread, m.entry)
+}
+
+func (m *machine) fillInput() {
+	m.fill(m.args, m.input[1], m.fill(m.keys, m.input[0], make([]byte, 0, usualInputBytes)))
+}
+
+// runOn calls a function on the main thread, and returns its result as a reply.
+func (m *machine) runOn(thread *lua.LState, function value, args ...value) []byte {
 	failure := m.attempt(func() {
-		thread.Push(m.entry)
-		thread.Call(0, 1)
+		thread.Push(function)
+		thread.Call(m.give(args...), 1)
 	})
 	if failure != nil {
 		return m.replyToFailure(failure)

@@ -238,6 +238,9 @@ func (m *machine) takeCensus() {
 	c := census{machine: m, total: m.pinned + m.lasting + m.deepest*threadBytes, seen: map[unsafe.Pointer]struct{}{}}
 	c.add(m.keys.value())
 	c.add(m.args.value())
+	if callback := m.registration.callback; callback != nil {
+		c.add(callback)
+	}
 	for _, thread := range m.threads {
 		c.addStack(thread)
 	}

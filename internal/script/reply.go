@@ -87,7 +87,7 @@ func asLine(s string) string {
 	return s
 }
 
-func (m *machine) replyToFailure(failed *failure) []byte {
+func (m *machine) messageOf(failed *failure) string {
 	message, ok := textField(asTable(failed.object), text("err"))
 	if !ok {
 		switch failed.object.Type() {
@@ -100,7 +100,12 @@ func (m *machine) replyToFailure(failed *failure) []byte {
 		}
 		message = "ERR " + asLine(message)
 	}
-	if message = asLine(message); failed.at.chunk != "" {
+	return asLine(message)
+}
+
+func (m *machine) replyToFailure(failed *failure) []byte {
+	message := m.messageOf(failed)
+	if failed.at.chunk != "" {
 		message += fmt.Sprintf(" script: on @%s:%d.", failed.at.chunk, failed.at.line)
 	}
 	return resp.AppendError(m.out[:0], string(command.ScriptError(message)))

@@ -43,6 +43,9 @@ type Request struct {
 	// Restrictions are those of the command. OnDenial, unless nil, is told of what they refuse, if Logs is set.
 	Restrictions []byte
 	OnDenial     func(*acl.Denial)
+
+	// onRegister, unless nil, is told of each function that a library registers.
+	onRegister func(Function) (refusal command.Error)
 }
 
 // forbidden counts a message as a write, since a read may be run twice, or dropped with its block.
@@ -56,19 +59,23 @@ func (p *Program) forbidden(request *Request) command.Flags {
 	return command.Write | command.Publishes
 }
 
-var idleMachines = sync.Pool{New: func() any { return newMachine() }}
+var idleMachines = sync.Pool{New: func() any { return newMachine(false) }}
 
 // Run runs the program and passes its protocol-neutral reply, which may be the script's own error, to deliver.
 // If a limit stops the script, Run returns a refusal instead, and the caller must undo the script's commands.
 func (p *Program) Run(host Host, request *Request, deliver func(reply []byte)) (refusal command.Error) {
-	m := idleMachines.Get().(*machine)
+	pool := &idleMachines
+	if p.isLibrary {
+		pool = &idleLibraryMachines
+	}
+	m := pool.Get().(*machine)
 	m.begin(host, p, request)
 	defer func() {
 		if !m.inHost {
 			refusal = refusalFor(recover())
 		}
 		m.end()
-		idleMachines.Put(m)
+		pool.Put(m)
 	}()
 	reply := m.run()
 	m.inHost = true

@@ -7,7 +7,7 @@
 const groups = [
   ["lpush rpush lpushx rpushx linsert lmove blmove rpoplpush brpoplpush xadd publish spublish", ["pushes"]],
   ["zadd sadd smove", ["adds"]],
-  ["eval evalsha", ["data", "adds"]],
+  ["eval evalsha fcall", ["data", "adds"]],
   ["zincrby zincrtie geoadd", ["scores"]],
 ];
 const kindsByName = new Map(groups.flatMap(([names, kinds]) => names.split(" ").map((name) => [name, kinds])));

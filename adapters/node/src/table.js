@@ -11,8 +11,10 @@ const wrapperWidths = new Map([["once", 2], ["ifversion", 2], ["strict", 1]]);
 /** @type {(word: unknown) => string} */
 export const lower = (word) => String(word).toLowerCase();
 
+const settingChanges = ["acl setuser", "acl deluser", "script flush", "function load", "function delete", "function flush", "function restore"];
+
 /** @type {(args: Args) => boolean} Finds the commands that could undo a later one, although no flag says that they write. */
-export const changesSettings = (args) => ["acl setuser", "acl deluser", "script flush"].includes(`${lower(args[0])} ${lower(args[1])}`);
+export const changesSettings = (args) => settingChanges.includes(`${lower(args[0])} ${lower(args[1])}`);
 
 export class Table {
   /** @type {Map<string, Spec>} */

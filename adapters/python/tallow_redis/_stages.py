@@ -11,7 +11,7 @@ GROUPS = {
     "lpush rpush lpushx rpushx linsert lmove blmove rpoplpush brpoplpush xadd": "pushes",
     "publish spublish": "pushes",
     "zadd sadd smove": "adds",
-    "eval evalsha": "data adds",
+    "eval evalsha fcall": "data adds",
     "zincrby zincrtie geoadd": "scores",
 }
 KINDS = {

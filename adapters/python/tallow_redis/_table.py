@@ -39,7 +39,13 @@ class Spec:
 def changes_settings(args: Args) -> bool:
     """Find the commands that could undo a later one, although no flag says that they write."""
     name = " ".join(map(text, args[:2])).lower()
-    return name in ("acl setuser", "acl deluser", "script flush")
+    changes_libraries = (
+        "function load",
+        "function delete",
+        "function flush",
+        "function restore",
+    )
+    return name in ("acl setuser", "acl deluser", "script flush", *changes_libraries)
 
 
 def option_at(args: Args, option: str) -> int:

@@ -169,6 +169,8 @@ func (c *Caller) sendAcross(ctx context.Context, done Receiver, commands []comma
 		}
 		if cmd.Spec.Is(command.NamesScript) {
 			err = errDigestAcrossSlots
+		} else if cmd.Spec.CallsFunction() {
+			err = command.ErrUnresolvedFunction
 		}
 		if err := cmp.Or(err, block.Add(cmd)); errors.Is(err, errWrappedTwice) {
 			done.Receive(nil, err)

@@ -24,12 +24,16 @@ const (
 	// These are scripts that may write, and so may publish, depending on their text.
 	byScriptText
 	byScriptDigest
+	// byFunction is taken to publish, since its library may change at any time.
+	byFunction
 )
 
 func (e *encoder) notePublishing(c *command.Command) {
 	switch {
 	case c.Spec.Is(command.Publishes):
 		e.publishing = plainMessage
+	case c.IsWritingScript() && c.Spec.CallsFunction():
+		e.publishing = byFunction
 	case c.IsWritingScript() && c.Spec.Is(command.NamesScript):
 		e.publishing, e.script = byScriptDigest, c.Args[1]
 	case c.IsWritingScript():
@@ -57,6 +61,9 @@ func (a *publishers) mustWait(ctx context.Context, c *Client, r *request) bool {
 }
 
 func (a *publishers) mayPublish(ctx context.Context, c *Client, r *request) bool {
+	if r.publishing == byFunction {
+		return true
+	}
 	name, text := xxh3.Hash128(r.script), r.script
 	if may, known := c.searched.get(name); known || a.unshown[name] {
 		return may || !known

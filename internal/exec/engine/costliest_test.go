@@ -12,6 +12,7 @@ import (
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/script"
 )
 
 // This file has the data of the test in cost_test.go.
@@ -68,6 +69,9 @@ func (s *subject) expand(line string) (args []string) {
 			for guild := range guildCount {
 				args = append(args, fmt.Sprint("{t}guild", guild))
 			}
+		case word == "CATALOG": // no version, and large libraries
+			packed, _ := script.Catalog{{Name: "large", Code: strings.Repeat("x", min(50*s.size, 1000<<10))}}.Pack()
+			args = append(args, "", string(packed))
 		case word == "TEXT":
 			args = append(args, strings.Repeat("x", 50*s.size))
 		case word == "HUGE":
@@ -87,6 +91,8 @@ func (s *subject) payloadOf(t *testing.T, line string) []byte {
 	cmd := parseWithID(t, s.expand(line), true)
 	if cmd.Spec.Is(command.NamesScript) {
 		pack(&cmd, "return KEYS")
+	} else if cmd.Spec.CallsFunction() {
+		cmd.ResolveFunction(command.FunctionScript("f", "#!lua name=l\nredis.register_function{function_name='f', flags={'no-writes'}, callback=function(keys) return keys end}"))
 	}
 	return cmd.AppendPayload(nil)
 }

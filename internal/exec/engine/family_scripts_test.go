@@ -23,12 +23,16 @@ func init() {
 	}
 	const anyDigest = "0000000000000000000000000000000000000000"
 	addCostliest(map[string]string{
-		"eval":       eachKey("incr") + " | return(ARGV) 1 {t}text NAMES | return(cjson.encode(redis.call('hgetall',KEYS[1]))) 1 {t}hash",
-		"eval_ro":    eachKey("get") + " | return(redis.call('smembers',KEYS[1])) 1 {t}set",
-		"evalsha":    anyDigest + " SIZE KEYS",
-		"evalsha_ro": anyDigest + " SIZE KEYS",
-		"shelve":     "{t}text CLEAR",
-		"shelved":    "{t}text " + anyDigest,
+		"eval":        eachKey("incr") + " | return(ARGV) 1 {t}text NAMES | return(cjson.encode(redis.call('hgetall',KEYS[1]))) 1 {t}hash",
+		"eval_ro":     eachKey("get") + " | return(redis.call('smembers',KEYS[1])) 1 {t}set",
+		"evalsha":     anyDigest + " SIZE KEYS",
+		"evalsha_ro":  anyDigest + " SIZE KEYS",
+		"shelve":      "{t}text CLEAR",
+		"fcall":       "f SIZE KEYS",
+		"fcall_ro":    "f SIZE KEYS",
+		"catalog":     "{t}text " + anyDigest,
+		"swapcatalog": "scripts:0 CATALOG",
+		"shelved":     "{t}text " + anyDigest,
 	})
 }
 

@@ -25,14 +25,15 @@ const (
 // that one's batches and scripts, and no other call. Applying an entry does not depend on it.
 func (e *Engine) SetRestore(restore clustermap.Restore) { e.restore = restore }
 
-// managesScripts reports whether a call only keeps a script, as a restore does before it opens the cluster,
+// managesScripts reports whether a call only keeps a script or libraries, as a restore does before it opens the cluster,
 // or forgets them all, which may be needed to make room for that.
 func managesScripts(c *call.Call) bool {
 	if c.Decode() != nil || c.IsBlock || c.Step != nil || len(c.Commands) != 1 {
 		return false
 	}
 	only := &c.Commands[0]
-	return only.Spec.Is(command.ChangesShelf) && (command.IsWord(only.Args[2], "keep") || command.IsWord(only.Args[2], "clear"))
+	return only.Spec == command.ReadCatalog || only.Spec == command.SwapCatalog ||
+		only.Spec.Is(command.ChangesShelf) && (command.IsWord(only.Args[2], "keep") || command.IsWord(only.Args[2], "clear"))
 }
 
 // While a partition is being filled its metadata says which batch comes next, so that

@@ -78,7 +78,9 @@ var unknownScript = &script.Compilation{Failure: command.ErrNoScript}
 func (x *execution) compilationOf(cmd *command.Command) *script.Compilation {
 	cache, carried, isPacked := &x.scripts, cmd.Args[1], cmd.Spec.Is(command.NamesScript)
 	var cached *script.Source
-	if !isPacked {
+	if cmd.Spec.CallsFunction() {
+		return &script.Compilation{Failure: command.ErrUnresolvedFunction}
+	} else if !isPacked {
 		cached = cache.ByText(carried)
 	} else if len(carried) <= len(command.Digest{}) {
 		return unknownScript

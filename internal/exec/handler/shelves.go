@@ -14,11 +14,14 @@ import (
 //	| ( kept (1) | packed: bytes ) ... |
 //
 // A loaded script is kept until SCRIPT FLUSH. One that was only run makes way for later ones.
+// From level 6, a packed script.Catalog may come first, with catalogMark in the place of kept.
 const maxKeptBytes, maxCachedBytes = 512 << 10, 64 << 10
 
 const errShelfFull command.Error = "OOM too many scripts are loaded; use SCRIPT FLUSH, and pass values as arguments rather than in the text"
 
-func init() { bind(handlers{"shelve": shelve, "shelved": shelved}) }
+func init() {
+	bind(handlers{"shelve": shelve, "shelved": shelved, "catalog": catalog, "swapcatalog": swapCatalog})
+}
 
 type shelvedScript struct {
 	kept   bool
@@ -44,8 +47,9 @@ func shelved(c *run) {
 // shelve replies whether it has changed the shelf.
 func shelve(c *run) {
 	if len(c.args) == 3 && command.IsWord(c.args[2], "clear") {
-		c.boolean(len(c.Tx.Scripts()) > 0)
-		c.Tx.SetScripts(nil)
+		libraries, scripts := CutCatalog(c.Tx.Scripts())
+		c.boolean(len(scripts) > 0)
+		c.Tx.SetScripts(joinCatalog(libraries, nil))
 		return
 	}
 	added := shelvedScript{command.IsWord(c.args[2], "keep"), c.args[len(c.args)-1]}
@@ -65,12 +69,14 @@ func shelve(c *run) {
 		scripts = slices.Delete(scripts, place, place+1)
 	}
 	if shelf, fits := encodeShelf(append(scripts, added)); c.require(fits, errShelfFull) {
-		c.Tx.SetScripts(shelf)
+		libraries, _ := CutCatalog(c.Tx.Scripts())
+		c.Tx.SetScripts(joinCatalog(libraries, shelf))
 		c.boolean(true)
 	}
 }
 
 func decodeShelf(shelf []byte) (scripts []shelvedScript) {
+	_, shelf = CutCatalog(shelf)
 	for in := wire.NewReader(shelf); in.Len() > 0; {
 		scripts = append(scripts, shelvedScript{in.Uint() == 1, in.Bytes()})
 	}

@@ -52,9 +52,11 @@ type Conn struct {
 	inputEnded         bool
 
 	// What the next command waits for, if anything: an overload since pushedBackAt, its script, or users that are in doubt.
-	pushedBackAt time.Duration
-	finding      *library.Finding
-	doubtWait    *doubtWait
+	pushedBackAt    time.Duration
+	finding         *library.Finding
+	functionsRead   *functionsRead
+	queuedFunctions []queuedFunction
+	doubtWait       *doubtWait
 
 	// blockStart is that of the latest MULTI. LatestWatch is the number of the latest WATCH, and resent that of the latest command or MULTI that NoteResend has announced.
 	blockStart          blockStart

@@ -60,6 +60,14 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		}
 		access.RestrictScript(c.session, parsed, err)
 	}
+	if c.queuedFunctions != nil && !c.session.Transaction.Open() {
+		c.queuedFunctions = nil
+	} else if c.queuedFunctions != nil && err == nil && parsed.Spec.Is(command.RunsBlock) {
+		var ready bool
+		if ready, doubt = c.checkQueuedFunctions(); !ready {
+			return false
+		}
+	}
 	c.worker.stats.Commands.Add(1)
 	op, transaction := c.NewCall(parsed.Spec, c.session.Protocol()), &c.session.Transaction
 	switch {
@@ -182,7 +190,7 @@ func (c *Conn) runLocal(op *Call, parsed *command.Command, args [][]byte) {
 		op.AnswerAside(c.Admin().SlowLog(args))
 	case "config":
 		op.AnswerAside(c.Admin().Config(args))
-	case "script":
+	case "script", "function":
 		c.script(op, parsed)
 	case "watch":
 		c.watch(op, parsed.Args[1:])

@@ -30,6 +30,11 @@ func (c *Conn) readyScript(parsed *command.Command, invalid error) (ready bool, 
 			use.Seed = xxh3.HashSeed(block.RequestID(), uint64(block.Len()))
 		}
 	}
+	if parsed.Spec.CallsFunction() {
+		if ready, err := c.resolveFunction(parsed, &use); !ready || err != nil {
+			return ready, err
+		}
+	}
 	wait, err := scripts.Ready(parsed, use, found)
 	if wait != nil {
 		c.awaitFinding(wait)
@@ -74,12 +79,13 @@ func (c *Conn) AwaitFlush(op *Call, known int64) {
 	})
 }
 
-// script answers SCRIPT.
+// script answers SCRIPT and FUNCTION.
 func (c *Conn) script(op *Call, parsed *command.Command) {
 	scripts := c.worker.server.config.Scripts
 	if scripts == nil {
 		c.handler.Run(op, parsed)
 		return
 	}
+	c.functionsRead = nil // the commands behind this one must see its change
 	c.runAside(op, parsed, scripts.Answerer(parsed.Args, op.ReserveAside))
 }

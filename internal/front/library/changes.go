@@ -16,7 +16,12 @@ var ids = requestid.NewGenerator()
 
 // change sends SHELVE under an ID, or under a new one if that is nil.
 func (l *Library) change(ctx context.Context, id, key []byte, args ...[]byte) (resp.Value, error) {
-	shelve := append([][]byte{[]byte("SHELVE"), key}, args...)
+	return l.sendOnce(ctx, id, append([][]byte{[]byte("SHELVE"), key}, args...)...)
+}
+
+// sendOnce is change for any command whose first argument is the key of a shelf.
+func (l *Library) sendOnce(ctx context.Context, id []byte, shelve ...[]byte) (resp.Value, error) {
+	key := shelve[1]
 	once := func(id []byte) (resp.Value, error) {
 		return l.Do(ctx, append([][]byte{[]byte("ONCE"), id}, shelve...)...)
 	}

@@ -42,6 +42,14 @@ func (l *Library) rehearse(source *script.Source, args [][]byte, seed uint64, no
 	for _, arg := range args {
 		r.bytes += int64(len(arg))
 	}
+	r.perform(func() {
+		_ = program.Run(r, &script.Request{Args: args, Seed: seed, OnDraw: func() { r.drew = true }}, func([]byte) {}) // its partition will refuse it too
+	})
+	return r
+}
+
+// perform runs a script whose host is r, until it ends or r ends it.
+func (r *rehearsal) perform(run func()) {
 	rehearsals <- struct{}{}
 	defer func() {
 		<-rehearsals
@@ -49,8 +57,7 @@ func (l *Library) rehearse(source *script.Source, args [][]byte, seed uint64, no
 			panic(cause)
 		}
 	}()
-	_ = program.Run(r, &script.Request{Args: args, Seed: seed, OnDraw: func() { r.drew = true }}, func([]byte) {}) // its partition will refuse it too
-	return r
+	run()
 }
 
 // roams reports whether a script's first key lies in another slot at some other time at which it may run, as

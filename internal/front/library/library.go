@@ -1,7 +1,8 @@
-// Package library makes a loaded script known everywhere. Nodes and gateways share it.
+// Package library makes loaded scripts and functions known everywhere. Nodes and gateways share it.
 //
 // The cluster keeps its scripts on shelves, which are part of some partitions' state. Each process
 // has a cache in front of those, which a flush empties (flushes.go). A node puts the script into every entry that runs it.
+// A function is run as such a script, once it has been looked up (catalog.go).
 package library
 
 import (
@@ -28,7 +29,7 @@ const (
 	longestPackedAtOnce, longestSearchedAtOnce = 8 << 10, 2 << 10
 
 	// ErrShelfUnavailable says that it is not known whether a script has been loaded.
-	ErrShelfUnavailable command.Error = "TRYAGAIN the partition that keeps this script is unavailable; nothing was run"
+	ErrShelfUnavailable command.Error = "TRYAGAIN the partition that keeps this script or function is unavailable; nothing was run"
 )
 
 // A Library is one process's way to the cluster's scripts. It is safe for concurrent use.
@@ -43,9 +44,10 @@ type Library struct {
 	// Dating returns that of a request ID for a key.
 	Dating func(key []byte) requestid.Dating
 
-	draws      draws
-	flushCount flushCount
-	flushes    atomic.Int32 // under way
+	catalogReader catalogReader
+	draws         draws
+	flushCount    flushCount
+	flushes       atomic.Int32 // under way
 	// clearings counts those of the cache.
 	clearing  sync.Mutex
 	clearings atomic.Uint64
@@ -89,6 +91,8 @@ type Use struct {
 	Shared bool
 	// Resent is for a command that will be [command.Call.Resent].
 	Resent bool
+	// Function is the script that Resolve has given the command, if that was FCALL.
+	Function *script.Source
 }
 
 // Ready makes a command that runs a script fit to be routed, unless that takes a wait. It then returns
@@ -125,6 +129,9 @@ func (l *Library) Ready(cmd *command.Command, use Use, found *Finding) (wait fun
 }
 
 func (l *Library) atHand(cmd *command.Command, use Use) *script.Source {
+	if use.Function != nil {
+		return use.Function
+	}
 	if cmd.Spec.Is(command.NamesScript) {
 		return l.Cache.ByDigest(cmd.ScriptDigest())
 	}

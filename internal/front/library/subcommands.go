@@ -25,32 +25,42 @@ type answerer struct {
 	reserve func(bytes int) error
 }
 
-var subcommands = map[string]subcommand{
+var scriptSubcommands = map[string]subcommand{
 	"load":   {1, 3, answerer.load},
 	"exists": {1, resp.MaxArguments, answerer.exists},
 	"show":   {1, 1, answerer.show},
 	"flush":  {0, 1, answerer.flush},
 	"kill":   {0, 0, refusal("NOTBUSY No scripts in execution right now.")},
 	"debug":  {1, 2, refusal("ERR Tallow has no debugger for scripts")},
-	"help":   {0, 0, answerer.help},
+	"help": {0, 0, helpText(
+		"SCRIPT <subcommand> [<arg> ...]. Each acts on the whole cluster. Subcommands are:",
+		"LOAD <script>", "    Keep a script until FLUSH, and return its SHA1.",
+		"EXISTS <sha1> [<sha1> ...]", "    Tell which scripts are known.",
+		"SHOW <sha1>", "    Return a script's text.",
+		"FLUSH [ASYNC|SYNC]", "    Forget all scripts.",
+		"KILL", "    Reply NOTBUSY: a script that runs too long stops by itself.",
+	)},
 }
 
 func refusal(reply command.Error) func(answerer, context.Context, [][]byte) ([]byte, error) {
 	return func(answerer, context.Context, [][]byte) ([]byte, error) { return nil, reply }
 }
 
-// Answerer returns what answers SCRIPT, which may block. It has copied the arguments.
+// Answerer returns what answers SCRIPT or FUNCTION, which may block. It has copied the arguments.
 // Reserve is asked for the memory of a long reply, before that is built.
 func (l *Library) Answerer(args [][]byte, reserve func(bytes int) error) func(context.Context) ([]byte, error) {
 	args = cloneAll(args)
 	return func(ctx context.Context) ([]byte, error) {
-		name := strings.ToLower(string(args[1]))
+		family, name, subcommands := strings.ToLower(string(args[0])), strings.ToLower(string(args[1])), scriptSubcommands
+		if family == "function" {
+			subcommands = functionSubcommands
+		}
 		sub, known := subcommands[name]
 		if !known {
-			return nil, command.Error("ERR unknown subcommand " + command.Quote(args[1]) + ". Try SCRIPT HELP.")
+			return nil, command.Error("ERR unknown subcommand " + command.Quote(args[1]) + ". Try " + strings.ToUpper(family) + " HELP.")
 		}
 		if count := len(args) - 2; count < sub.least || count > sub.most {
-			return nil, command.WrongArity("script|" + name)
+			return nil, command.WrongArity(family + "|" + name)
 		}
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
@@ -84,7 +94,7 @@ func (l *Library) load(ctx context.Context, args [][]byte) ([]byte, error) {
 	}
 	add := l.cacher()
 	if err := l.keep(ctx, id, source); err != nil {
-		return nil, loadFailure(err)
+		return nil, changeFailure(err, errLoadInDoubt)
 	}
 	if id == nil { // or this may be a late copy, which has got the stored reply
 		add(source)
@@ -92,12 +102,12 @@ func (l *Library) load(ctx context.Context, args [][]byte) ([]byte, error) {
 	return resp.AppendBulk(nil, source.Digest[:]), nil
 }
 
-// loadFailure passes a refusal on. After any other error the script may yet reach its shelf.
-func loadFailure(err error) error {
+// changeFailure passes a refusal on. After any other error the change may yet reach its shelf.
+func changeFailure(err error, inDoubt command.Error) error {
 	if reply := asReply(err); !errors.Is(reply, ErrShelfUnavailable) || command.Error(err.Error()).Refusal().InvitesRetry() {
 		return reply
 	}
-	return errLoadInDoubt
+	return inDoubt
 }
 
 // keep also fills the nodes' caches, so that they need not ask the shelf while its partition fails over.
@@ -213,18 +223,12 @@ func (l *Library) clearCaches(ctx context.Context) error {
 	return err
 }
 
-func (l *Library) help(context.Context, [][]byte) ([]byte, error) {
-	lines := []string{
-		"SCRIPT <subcommand> [<arg> ...]. Each acts on the whole cluster. Subcommands are:",
-		"LOAD <script>", "    Keep a script until FLUSH, and return its SHA1.",
-		"EXISTS <sha1> [<sha1> ...]", "    Tell which scripts are known.",
-		"SHOW <sha1>", "    Return a script's text.",
-		"FLUSH [ASYNC|SYNC]", "    Forget all scripts.",
-		"KILL", "    Reply NOTBUSY: a script that runs too long stops by itself.",
+func helpText(lines ...string) func(answerer, context.Context, [][]byte) ([]byte, error) {
+	return func(answerer, context.Context, [][]byte) ([]byte, error) {
+		reply := resp.AppendArray(nil, len(lines))
+		for _, line := range lines {
+			reply = resp.AppendStatus(reply, line)
+		}
+		return reply, nil
 	}
-	reply := resp.AppendArray(nil, len(lines))
-	for _, line := range lines {
-		reply = resp.AppendStatus(reply, line)
-	}
-	return reply, nil
 }

@@ -145,7 +145,8 @@ func BenchmarkCheck(b *testing.B) {
 func TestRulesKeepOnlyTheNamesThatTheLastReleaseKnows(t *testing.T) {
 	for _, spec := range command.All() {
 		user, err := acl.NewUser("u", "+"+spec.Name)
-		if isKept := err == nil && strings.Contains(user.String(), "+"+spec.Name); isKept != (spec.Level <= clustermap.Level5) {
+		isKnown := spec.Level <= clustermap.Level5 || spec.CallsFunction() || spec.Name == "function" // as commands that it leaves out
+		if isKept := err == nil && strings.Contains(user.String(), "+"+spec.Name); isKept != isKnown {
 			t.Errorf("a rule for %s is kept: %t (%v)", spec.Name, isKept, err)
 		}
 	}

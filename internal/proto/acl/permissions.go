@@ -19,6 +19,8 @@ var standIns = map[*command.Spec]*command.Command{
 	Named("watchtoken").Spec:  Named("watch"),
 	Named("ifunchanged").Spec: Named("watch"),
 	Named("shelve").Spec:      Named("script", "flush"),
+	Named("swapcatalog").Spec: Named("function", "restore"),
+	Named("catalog").Spec:     Named("function", "dump"),
 	Named("shelved").Spec:     Named("script", "show"),
 }
 

@@ -101,7 +101,8 @@ func (s *selector) applyCommandRule(rule string) error {
 	case command.IsLeftOut(name):
 	case spec == nil:
 		return errUnknownCommand
-	case spec.Level > clustermap.Level5:
+	case isAboutFunctions(spec) && hasWord && checkWord(spec, word, allowed) != nil: // stored rules must stay readable
+	case spec.Level > clustermap.Level5 && !isAboutFunctions(spec):
 		// Gateways of release 0.4 serve at level 6 too, and take a user whose rules they can't read for one without rights.
 		if hasOwnRules(spec) || !allowed {
 			return command.Error("a rule can't name '" + name + "'; use its category, or the commands that it serves")
@@ -125,6 +126,13 @@ func (s *selector) applyCommandRule(rule string) error {
 	s.commandRules = append(slices.DeleteFunc(s.commandRules, isOverruled), rule)
 	return nil
 }
+
+// isAboutFunctions reports whether a command is FUNCTION or one of the FCALLs. Release 0.4 lacks them, but takes any rule that names them.
+func isAboutFunctions(spec *command.Spec) bool {
+	return spec.CallsFunction() || spec == functionSpec
+}
+
+var functionSpec = Named("function").Spec
 
 // checkWord admits a subcommand, and the first argument of any other command in a rule that allows it.
 func checkWord(spec *command.Spec, word string, allowed bool) error {

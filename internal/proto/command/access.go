@@ -60,7 +60,7 @@ var subcommands = map[string]string{
 }
 
 // changesSettings is a flag of subcommands, which have no rows.
-var changesSettings = setOf("acl|setuser acl|deluser script|flush")
+var changesSettings = setOf("acl|setuser acl|deluser script|flush function|load function|delete function|flush function|restore")
 
 // ChangesSettings reports whether a command without a key could undo a later one. It takes no ID, so it must not be resent in doubt.
 func (c *Command) ChangesSettings() bool {

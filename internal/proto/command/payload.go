@@ -372,6 +372,9 @@ func (c *Call) decodeCommand(in *wire.Reader, mostArguments int) (fits bool) {
 		if c.runsScripts = true; next.ScriptSeed() != 0 {
 			c.Level = max(c.Level, clustermap.Level5)
 		}
+		if next.functionLine() != nil {
+			c.Level = max(c.Level, clustermap.Level6)
+		}
 	}
 	c.publishes = c.publishes || next.Spec.Is(Publishes)
 	if next.Strict {

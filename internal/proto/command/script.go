@@ -69,10 +69,14 @@ func (c *Command) ScriptInput() (keys, args [][]byte) {
 
 // sibling returns the script command that differs from this one at most in whether it takes a digest.
 func (s *Spec) sibling(namesScript bool) *Spec {
-	if namesScript {
-		return byOpcode[s.Opcode|1]
+	opcode := s.Opcode
+	if s.CallsFunction() {
+		opcode -= fcallOpcode - evalOpcode
 	}
-	return byOpcode[s.Opcode&^1]
+	if namesScript {
+		return byOpcode[opcode|1]
+	}
+	return byOpcode[opcode&^1]
 }
 
 // SetScript changes a command to take its script as text, or else packed behind its digest, which only a payload allows.
@@ -156,11 +160,15 @@ func (c *Command) appendIdentity(dst []byte) []byte {
 	if !c.Spec.Is(RunsScript) {
 		return c.appendBody(dst)
 	}
-	digest, start := c.ScriptDigest(), *c
+	digest, start := c.scriptIdentity(), *c
 	start.Spec, start.Args = c.Spec.sibling(true), c.Args[:1]
-	dst = wire.AppendUint(append(start.appendBody(dst), digest[:]...), uint64(len(c.Args)))
-	dst = wire.AppendBytes(dst, scriptNumKeys(c.Args)) // a retry may have other permissions
-	for _, arg := range c.Args[3:] {
+	numKeys, input := scriptNumKeys(c.Args), c.Args[3:]  // a retry may have other permissions
+	if isOnlyRouted(c.Args) && c.functionLine() != nil { // and a library that uses another key first
+		numKeys, input = []byte("0"), input[min(len(input), 1):]
+	}
+	dst = wire.AppendUint(append(start.appendBody(dst), digest[:]...), uint64(3+len(input)))
+	dst = wire.AppendBytes(dst, numKeys)
+	for _, arg := range input {
 		dst = wire.AppendBytes(dst, arg)
 	}
 	return dst

@@ -11,6 +11,8 @@ const (
 	readingScript = Read | RunsScript | FollowsPatterns | ReadsClock
 	writingScript = grow | RunsScript | FollowsPatterns | ReadsClock | SetsExpiry | ReturnsData
 
+	evalOpcode = 256
+
 	scriptInput = " numkeys [key [key ...]] [arg [arg ...]]"
 )
 
@@ -18,7 +20,7 @@ const (
 var scriptFamily = family{
 	title: "Scripts", group: "scripting",
 	rows: []row{
-		{256, "eval", clustermap.Level4, -3, writingScript, scriptKeys, FoundElements, LoadHeader, NoMerge,
+		{evalOpcode, "eval", clustermap.Level4, -3, writingScript, scriptKeys, FoundElements, LoadHeader, NoMerge,
 			"script" + scriptInput, "that of the script", "Runs a Lua script atomically."},
 		{257, "evalsha", clustermap.Level4, -3, writingScript | NamesScript, scriptKeys, FoundElements, LoadHeader, NoMerge,
 			"sha1" + scriptInput, "that of the script", "Runs a script that has been loaded or run before."},

@@ -147,6 +147,7 @@ func TestClusterIsRebuiltFromAnArchiveInS3(t *testing.T) {
 	archiver.Kill()
 	sample.Write(t, c, keys[len(keys)/2:])
 	digest := askNode(t, source.Nodes[0], "SCRIPT", "LOAD", "return 7")
+	askNode(t, source.Nodes[0], "FUNCTION", "LOAD", "#!lua name=kept\nredis.register_function('eight', function() return 8 end)")
 	archiver.Launch()
 	awaitCut(t, source)
 	source.KillAll()
@@ -158,6 +159,9 @@ func TestClusterIsRebuiltFromAnArchiveInS3(t *testing.T) {
 	sample.Check(t, restored, keys)
 	if got := integer(t, restored, "EVALSHA", strings.Trim(digest, `"$`), 1, "any"); got != 7 {
 		t.Errorf("the loaded script gave %d", got)
+	}
+	if got := integer(t, restored, "FCALL", "eight", 1, "any"); got != 8 {
+		t.Errorf("the loaded function gave %d", got)
 	}
 	wantRefusal(t, target, "another cluster", "archive", history)
 }

@@ -253,7 +253,7 @@ func (f *follower) compare(ctx context.Context) (*Report, error) {
 		im.report.cutShort = fmt.Sprintf(", and %s elements in all, until --verify-for ran out", humanize.Comma(im.elements.Load()))
 	}
 	_, err = f.reach(ctx, im.source, before)
-	im.warnOfSource()
+	im.warnOfSource(ctx)
 	return im.report, err
 }
 

@@ -110,11 +110,12 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		}
 		im.progress("the source has saved, which hides whether it was written to during the comparison")
 	}
-	im.warnOfSource()
+	im.warnOfSource(ctx)
 	return im.report, nil
 }
 
-func (im *importer) warnOfSource() {
+func (im *importer) warnOfSource(ctx context.Context) {
+	im.source.warnOfLibraries(ctx, im.report)
 	if im.source.primaryUnasked {
 		im.report.warn("the source is a replica whose primary could not be asked, so writes that are still on their way to it are missing")
 	}

@@ -28,6 +28,14 @@ func TestKeyOfAModuleIsReportedAndFailsTheImport(t *testing.T) {
 	sample.Check(t, sample.Connect(t, cluster), []sample.Key{{Name: "plain", Type: "string", Items: []string{"1"}}})
 }
 
+func TestImportNamesTheLibrariesThatItLeavesBehind(t *testing.T) {
+	t.Parallel()
+	source := startValkey(t, testcluster.Ports(t, 1), redis.Options{})
+	do(t, source, client.Command{"SET", "plain", 1}, client.Command{"FUNCTION", "LOAD", "#!lua name=scores\nredis.register_function('f', function() end)"})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 2})
+	runImport(t, cluster, []string{"--from", source.Options().Addr}, true, "verified 1 key", `function library "scores" was not copied`)
+}
+
 func TestListWhosePagesAreAskedForAgainArrivesWholeAndInOrder(t *testing.T) {
 	t.Parallel()
 	list := sample.Key{Name: "list", Type: "list"}
