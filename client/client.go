@@ -103,7 +103,8 @@ func NewRequestID(event time.Time, name string) string {
 }
 
 // KeptRequestID returns a request ID for any text, such as a store's receipt, as ONCEKEY does with KEEP.
-// It is remembered for keep from when its write runs, up to 366 days. After that the same write would run again.
+// It is remembered for keep from when its write runs, up to 366 days, and for the cluster's --id-retention at least.
+// After that the same write would run again.
 func KeptRequestID(text string, keep time.Duration) string {
 	return string(requestid.Kept([]byte(text), int64(math.Ceil(keep.Seconds()))))
 }

@@ -27,6 +27,8 @@ A [dated ID](request-ids.md) is found by its date, through an index in memory. A
 A bucket's width is the power of two just below the `KEEP`, so one `KEEP` has three buckets at most, and a record's space is freed within as long again. The record has its exact expiry, so outcomes don't depend on buckets.
 A bucket that has been dropped is never used again, even if the time goes back, because replicas delete it at different moments.
 
+A `KEEP` below `--id-retention` counts as that, or [Tallow's own retries would run](bugs/short-keep.md).
+
 A reply may have 64 KiB, since it is read on the core. A longer one refuses the whole block, as for any reply that is too large to store. Storing `DROPPED` instead would lose a pop's data on a retry.
 
 ## Cost

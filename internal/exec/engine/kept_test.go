@@ -30,6 +30,20 @@ func TestKeptIDIsRememberedForItsSeconds(t *testing.T) {
 	n.expectSameOnBackup()
 }
 
+// A gateway, the Go client or an adapter may retry after a failover that has outlasted a short KEEP.
+func TestShortKeepLastsAsLongAsADatedID(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	const buy = "ONCEKEY {t}gems receipt KEEP 1; INCR {t}gems; INCR {t}sales"
+	n.expect(buy, "*[+OK :1 :1]")
+	n.now += (engine.DefaultIDRetention - time.Second).Milliseconds()
+	n.reopen()
+	n.expect(buy, "*[+OK :1 :1]")
+	n.expect("ONCEKEY {t}sales receipt KEEP 1; INCR {t}sales; INCR {t}gems", "-IDREUSED")
+	n.now += 1000
+	n.expect(buy, "*[+OK :2 :2]")
+	n.expectSameOnBackup()
+}
+
 func TestOnceKeyWithoutKeepFollowsTheRulesOfOnce(t *testing.T) {
 	n := newNode(t, engine.Options{})
 	id := strings.Fields(once("a", ""))[1]

@@ -203,9 +203,7 @@ func (x *execution) remember(requests []idtable.Request, reply []byte) {
 		x.idQuotas.noteReply(len(reply))
 	}
 	if requests[0].Keep > 0 {
-		for i := range requests {
-			requests[i].Time = max(x.entry.Time, x.tx.Time())
-		}
+		x.dateKept(requests)
 	}
 	if len(reply) >= records.LongReplyBytes && requests[0].Keep == 0 {
 		parts := x.tx.PutReply(requests[0], reply)
