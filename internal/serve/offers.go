@@ -14,6 +14,10 @@ import (
 
 // This file holds the replies of provisional pops until they may be released (P3).
 
+// The more replies of a stack are released ahead of its verdicts, the more are lost if their owner dies. So a gateway is sent
+// mostEarly at a time, which it passes on in about a round trip. The backups hear of as many more, so that those can follow at once.
+const mostEarly, mostAnnounced = 8, 16
+
 // An offer is a request that has its reply, and a lock for it.
 type offer struct {
 	pending
@@ -26,6 +30,8 @@ type offer struct {
 	// isSentEarly says that its gateway has the reply. It may pass that on once it has passed on the reply of after, unless that is nil.
 	isSentEarly bool
 	after       *twophase.Lock
+	// depth counts it and the replies that its owner must pass on first, as of its last review.
+	depth int
 	// isDelivered says that its owner has passed the reply on.
 	isDelivered bool
 }
@@ -124,7 +130,10 @@ func (r *partition) advanceOffer(o *offer) (mustAnnounce bool) {
 		return false
 	}
 	after, hasTurn := r.turnOf(o)
-	if !hasTurn {
+	if o.depth = 1; after != nil {
+		o.depth += after.depth
+	}
+	if !hasTurn || o.depth > mostAnnounced {
 		return false
 	}
 	if !o.isAsked {
@@ -136,7 +145,7 @@ func (r *partition) advanceOffer(o *offer) (mustAnnounce bool) {
 		r.askOwner(o)
 		return true
 	case !r.QuorumHasHeard(version):
-	case r.maySendEarly(o) && (after == nil || after.isSentEarly):
+	case r.maySendEarly(o) && (after == nil || after.isSentEarly && o.depth <= mostEarly):
 		pop.isHeld, pop.isInherited, pop.age = false, false, 0
 		r.sendEarly(o, after)
 	case after == nil:

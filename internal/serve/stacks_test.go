@@ -8,6 +8,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
@@ -27,7 +28,7 @@ func (g *testGateway) pop(key string, after *call.Request) *call.Request {
 	}
 	request := &call.Request{
 		Write: true, Takes: true, Conn: 1, Turn: turn, Payload: blockOf("GETDEL " + key).AppendPayload(nil),
-		PopName: fmt.Append(nil, "1-~0~", g.process, p.number),
+		PopName: requestid.MarkProvisional(fmt.Append(nil, "1-~0~", g.process, p.number)),
 		PopOwner: &call.PopOwner{
 			Ask:       func(accept func()) { accept() },
 			SendEarly: func(reply call.EarlyReply) { g.early = append(g.early, reply) },
@@ -64,14 +65,19 @@ func (p *lockingPrimary) withdraw(pop *call.Request) *call.Request {
 	return p.send(verdict.AppendPayload(nil, nil), true, nil)
 }
 
-func TestGatewayGetsAWholeStackAtOnceAndConfirmsItWithOneVerdict(t *testing.T) {
+func TestGatewayGetsSeveralRepliesAtOnceAndConfirmsThemWithOneVerdict(t *testing.T) {
 	p, gateway, _ := newGateways()
 	var pops []*call.Request
-	for range 50 {
+	for range 6 * mostEarly {
 		pops = append(pops, gateway.pop("wallet", nil))
 	}
-	gateway.expectChain(t, len(pops))
-	p.expectEnded(t, append(pops, p.deliver(pops[len(pops)-1]))...)
+	for group := range slices.Chunk(pops, mostEarly) {
+		gateway.expectChain(t, mostEarly)
+		if locks := p.records.Locks(); len(locks) > mostAnnounced && p.r.HasAnnounced(locks[mostAnnounced].Version) {
+			t.Fatalf("the backups have heard of over %d open pops", mostAnnounced)
+		}
+		p.expectEnded(t, append(group, p.deliver(group[mostEarly-1]))...)
+	}
 	p.expectLocksAfter(t, 0, 0, 0)
 }
 
@@ -127,15 +133,29 @@ func TestEarlyReplyIsRepeatedWithoutItsConditionOnceThatHolds(t *testing.T) {
 	gateway.expectChain(t, 1)
 }
 
-func TestStackOfAFrozenGatewayHoldsItsKeyForOneSecondAtMost(t *testing.T) {
+// The later pops were accepted before it froze. That must not have them released to it, one second after the other.
+func TestFrozenGatewayCostsOnlyTheRepliesThatItWasSent(t *testing.T) {
 	p, gateway, _ := newGateways()
-	for range 10 {
+	for range 3 * mostEarly {
 		gateway.pop("wallet", nil)
 	}
-	gateway.expectChain(t, 10)
-	p.expectLocksAfter(t, 2*wantedPatience, 10, 0)
-	p.do("GET wallet", nil)
-	p.expectLocksAfter(t, briefWait, 0, 10)
+	gateway.expectChain(t, mostEarly)
+	for _, o := range p.r.inflight.offers {
+		o.PopOwner.Ask = func(func()) {}
+	}
+	p.expectLocksAfter(t, wantedPatience/2, 3*mostEarly, 0)
+	p.expectLocksAfter(t, wantedPatience, 2*mostEarly, mostEarly)
+	p.expectLocksAfter(t, 2*briefWait, 0, mostEarly)
+	gateway.expectChain(t, 0)
+}
+
+func TestRepliesThatHoldUpNobodyStayOpenWhileTheirGatewayIsFrozen(t *testing.T) {
+	p, gateway, _ := newGateways()
+	for range mostEarly {
+		gateway.pop("wallet", nil)
+	}
+	gateway.expectChain(t, mostEarly)
+	p.expectLocksAfter(t, 2*wantedPatience, mostEarly, 0)
 }
 
 func TestPipelinedPopsShareACommitAndTheFateOfThoseBeforeThem(t *testing.T) {
@@ -144,7 +164,7 @@ func TestPipelinedPopsShareACommitAndTheFateOfThoseBeforeThem(t *testing.T) {
 	for i := range 2 * twophase.MostStacked {
 		gateway.pop(fmt.Sprint("{wallet}", i), first)
 	}
-	gateway.expectChain(t, twophase.MostStacked)
+	gateway.expectChain(t, mostEarly)
 	if over := p.records.Over(p.records.Locks()[0]); len(over) != twophase.MostStacked-1 {
 		t.Errorf("%d pops depend on the first", len(over))
 	}

@@ -195,12 +195,14 @@ func (a *admission) waitsFor(lock *twophase.Lock) bool {
 // If it hangs, each would hold its key in turn. If not, it sends them again.
 func (a *admission) dismissPopsOf(lock *twophase.Lock) {
 	process := requestid.ProcessOf(lock.Attempt)
-	dismiss := func(request *call.Request) bool {
-		isTheirs := requestid.IsProvisional(request.PopName) && bytes.Equal(requestid.ProcessOf(request.PopName), process)
-		return isTheirs && !request.Abandoned.Swap(true)
+	isTheirs := func(request *call.Request) bool {
+		return requestid.IsProvisional(request.PopName) && bytes.Equal(requestid.ProcessOf(request.PopName), process)
 	}
+	dismiss := func(request *call.Request) bool { return isTheirs(request) && !request.Abandoned.Swap(true) }
 	for _, o := range a.replica.inflight.offers {
-		dismiss(o.Request)
+		if dismiss(o.Request); isTheirs(o.Request) && o.isAccepted && !o.isSentEarly {
+			o.isAsked, o.isAccepted = false, false // its answer is from before the silence, so it must be asked again
+		}
 	}
 	for f := range a.held.all {
 		for _, p := range f.requests.Items() {

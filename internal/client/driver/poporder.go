@@ -8,7 +8,7 @@ import (
 	turns "lanternfall.example/tallow/internal/proto/call"
 )
 
-// A node sends a gateway the replies of a whole stack of pops at once, as early replies. Each is true only if the pop under it
+// A node sends a gateway the replies of several stacked pops at once, as early replies. Each is true only if the pop under it
 // is delivered, so the gateway passes them on one after the other. That takes no round trip. If one's client has left, the
 // replies over it are never passed on: the node runs those pops again, and answers them anew.
 

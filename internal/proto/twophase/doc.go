@@ -69,7 +69,7 @@
 //   - P4: Pops that share a key, or follow each other in a pipeline, form a stack. Each has the reply that it gets if all under it run.
 //     If one is withdrawn, those over it are dropped and started again. One that is confirmed confirms those under it (stack.go).
 //   - P5: No reply reaches its client before those under it have. The primary waits for their verdicts, unless they have the
-//     same owner. That owner gets all the replies at once, and passes them on in order (client/driver/poporder.go).
+//     same owner. That owner gets several replies at once, and passes them on in order (client/driver/poporder.go).
 //
 // # Convoys
 //
