@@ -137,3 +137,8 @@ Directed scenes found [a needless refusal](bugs/leftover-preflight.md) and [a la
 
 - A client that closes only its sending side, and still reads, loses what has not started within 0.9 s. Of 2,000 pairs of `INCR` and `GET`, 413 ran at a gateway, and the rest got errors. Release 0.4.0 ran all.
 - `GETSET`, `SET` with `GET` and a script that pops are dropped if their client closes at once. Release 0.4.0 ran them.
+
+Two more showed while a primary was out with no failover:
+
+- A script that a gateway had already sent waited 3.4 s, although it took nothing. By reading, any script that writes is awaited like a pop, for up to 4 s, which is past go-redis's resend.
+- On a shared connection with thousands of `GET`s a second, up to 16% of those to healthy partitions were refused in some runs. Release 0.4.0 refused none of those, but a quarter of such `INCR`s, where now none are.
