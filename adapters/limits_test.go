@@ -1,6 +1,7 @@
 package adapters
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -51,6 +52,25 @@ var limits = []scene{
 		b.expect(b.sendTogether("SETRANGE @value 1000000 x", "RPUSH @names"+strings.Repeat(" value", 50)), "1000001 50")
 		b.expect(b.order("block", "STRICT SORT @names BY nosort GET @* STORE @data", "RPUSH @jobs job"), "-OOM .*")
 		b.expect(b.order("calls", "LLEN @jobs"), "0")
+	}},
+	{name: "a late first attempt whose repeat is refused keeps its turn", except: "go-client|node-redis/cluster", play: func(b bench) {
+		const inDoubt = "-UNKNOWN it may commit\r\n"
+		b.expect(b.order("calls", "RPUSH @names"+strings.Repeat(" value", 50)), "50")
+		// The connection is cut, or both writes are left in doubt, or only the first is.
+		for _, reply := range []string{"", "+OK\r\n" + inDoubt + inDoubt, "+OK\r\n" + inDoubt + outOfTurn + "\r\n"} {
+			b.expect(b.order("calls", "DEL @data", "SETRANGE @value 1000000 x"), `\d 1000001`)
+			writes := b.sendTogether("SORT @names BY nosort GET @* STORE @data", "LTRIM @data 0 0")
+			b.expectDespite(proxy.Fault{Marker: "LTRIM", Holds: true, Reply: reply}, writes, "unknown .*")
+			b.expect(b.order("calls", "DEL @value"), "1")
+			b.proxies.Release(b.T)
+			testcluster.Eventually(b.T, func() error {
+				length, err := b.witness.Do(b.Context(), "LLEN", b.expand("@data"))
+				if err == nil && length.String() != ":1" {
+					err = fmt.Errorf("after the reply %q, the list's length is %s", reply, length)
+				}
+				return err
+			})
+		}
 	}},
 	{name: "a block that is too long", except: "go-client|node-redis|redis-py", play: func(b bench) {
 		o := b.sendTogether("MULTI", "HSET @data "+longField+" 1", "EXEC", "RPUSH @jobs job")

@@ -337,6 +337,12 @@ var asBare = []scene{
 		}
 		b.expect(b.order("calls", "LRANGE @l 0 -1"), "(first.*)?second")
 	}},
+	{name: "the repeats behind a missing script go on", except: "node-redis/cluster", play: func(b bench) {
+		missing := "EVALSHA " + strings.Repeat("0", 40) + " 1 @n"
+		b.expect(b.order("calls", "EXISTS @n"), "0")
+		o := b.sendTogether(missing, "INCR @n", missing, "INCR @n")
+		b.expectDespite(proxy.Fault{Marker: "INCR", Holds: true}, o, "-NOSCRIPT.* 1 -NOSCRIPT.* 2")
+	}},
 	{name: "a kept ID of the caller's", play: func(b bench) {
 		o := b.order("calls", "INCR @n")
 		o.ID = client.KeptRequestID("a receipt", time.Hour)

@@ -45,6 +45,6 @@ Ten booleans remain on a request, each independent of the others. What belongs t
 It catches each of twelve broken rules, most within a dozen seeds.
 It has no blocks across slots, which `blocksim` covers, and no blocking commands or provisional pops.
 
-**What it found.** [A delayed first attempt can run out of turn](bugs/late-first-attempt.md), which is open.
+**What it found.** [A delayed first attempt can run out of turn](bugs/late-first-attempt.md), which is fixed.
 And twice in about 8,000 seeds, a stream's write ran although the pop before it never did. Both were in doubt, and both callers were told so. The driver had resolved the pop on a new connection, and the old one's packets then arrived: the pop got `IDREUSED`, which stops nothing.
 Nothing is lost or repeated, so the check allows it. Fencing the later writes first would close it.

@@ -14,6 +14,7 @@ import (
 // A refusal such as OOM is not stored, and stops no later write. If it is lost with its connection, a repeat would run
 // the write behind those. So the writes of one partition that have lost their replies are first looked up, by WATCHID.
 // Their first attempt may still be on its way, so the repeats go under IFWATCHED, and are looked up again if they fail.
+// That keeps them from passing one that is refused. A first attempt has no such guard, so it is never in a round behind them.
 type lookup int
 
 const (
@@ -42,7 +43,7 @@ func (a *adapter) lanesOf(requests []*request, include func(*request) bool) map[
 
 func (a *adapter) orderLookups(round []*request) {
 	lostReply := func(r *request) bool {
-		return !r.settled && r.inDoubt && !r.isFencing && !isReply(r.failure()) && verdictOf(r.failure()) == lost
+		return !r.settled && r.inDoubt && !r.isFencing && verdictOf(r.failure()) == lost
 	}
 	for _, r := range round {
 		if r.isWatched() && r.lookup == notLookedUp {

@@ -235,6 +235,7 @@ func (a *adapter) sendRound(ctx context.Context, round round) {
 
 // planRound returns the requests that go next, with their IDs. A read that is repeated must
 // not see a write that was sent behind it. So a brief one gets an ID, and a longer one ends the round there.
+// So does a write's first attempt behind a repeated one: see lookup.
 func (c *call) planRound(queue []*request) []*request {
 	if due := c.dueLookups(queue); due != nil {
 		return due
@@ -244,11 +245,13 @@ func (c *call) planRound(queue []*request) []*request {
 	}
 	round := queue[:min(len(queue), c.roundLimit)]
 	longReads, written := map[clustermap.Slot]bool{}, map[clustermap.Slot]bool{}
+	followsRepeat := false
 	for i, r := range round {
-		if r.writes && r.shares(longReads) {
+		if r.writes && (r.shares(longReads) || followsRepeat && !r.inDoubt) {
 			round = round[:i]
 			break
 		}
+		followsRepeat = followsRepeat || r.writes && r.inDoubt
 		if !r.writes && !r.brief {
 			r.mark(longReads)
 		}

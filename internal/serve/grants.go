@@ -72,8 +72,12 @@ func (a *admission) restartOverGrant(c *runningCall) {
 	}
 }
 
-// restartBehindRefusal follows an entry whose refusal has stopped the partition, as happens only at Level5.
+// restartBehindRefusal follows an entry whose refusal has stopped the partition: a resend, or at Level5 a script.
+// Of the writes that are skipped, those that were declared to follow it are refused, and the others are logged again.
 func (a *admission) restartBehindRefusal(c *runningCall) {
+	if c.Request != nil && c.Declared {
+		c.NoteRefusal()
+	}
 	a.replica.endEntry(c)
 	a.holdAgain(a.takeSkipped())
 }

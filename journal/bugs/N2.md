@@ -22,7 +22,7 @@ The old look-up repeated the whole write in a block whose guard never held. A fu
 | Give up a write in doubt whenever a later ID can't be fenced | A pipeline under its caller's IDs would end in doubt at every lost connection, which is the main job's ordinary failover |
 | Look up the later IDs again behind the retry, and report doubt if one has been used | The write has run out of turn by then. And a late first attempt that was not refused, which is far more common, looks the same |
 
-This guards the retries. A delayed first attempt can still [run out of turn itself](late-first-attempt.md), if its retry is refused and that reply is lost too.
+This guards the retries. A delayed first attempt could still [run out of turn itself](late-first-attempt.md), so a retry that is refused now ends its watch.
 
 **Cost.** After a lost connection, one more round, with a short command for each write that shares its partition with another. Other writes pay a test for nil, or a look in a map for 30 s after a `WATCHID` at their node.
 

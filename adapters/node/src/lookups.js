@@ -1,6 +1,7 @@
 // A refusal such as OOM is not stored, and stops no later write. If it is lost with its connection, a repeat would run
 // the write behind those. So the writes of one partition that have lost their replies are first looked up, by WATCHID.
 // Their first attempt may still be on its way, so the repeats go under IFWATCHED, and are looked up again if they fail.
+// That keeps them from passing one that is refused. A first attempt has no such guard, so it is never in a round behind them.
 
 import { randomInt } from "node:crypto";
 import { reach } from "./failures.js";

@@ -170,7 +170,7 @@ export class Rounds {
     this.#dropSettled();
     if (mustRepeat) {
       /** @type {(reply: unknown) => boolean} */
-      const isLost = (reply) => wasSent && reply instanceof Error && !this.library.isReply(reply);
+      const isLost = (reply) => reply instanceof Error && this.judge.verdictOf(reply, wasSent) === "lost";
       orderLookups(round, round.filter((request, i) => !request.settled && !request.isFencing && isLost(results[i]?.at(-1))), this.partitionCount);
       this.#failures.set(server, failures + 1);
       await sleep(Math.min(10 * 2 ** failures, 500) * (0.5 + Math.random() / 2));

@@ -70,14 +70,17 @@ export function takeTurns(requests, atGateway, idleServerOf) {
 /**
  * Returns as much of a server's queue as can go in one round. A read that is repeated must not see a write that was
  * sent behind it. So a brief one gets an ID, and a longer one ends the round there. A wait would hold up the others' replies.
+ * A write's first attempt does not go behind a repeated one: see lookups.js.
  * @param {Request[]} queue
  */
 export function roundOf(queue) {
   /** @type {Set<number>} */
   const longReads = new Set();
+  let followsRepeat = false;
   for (const [i, request] of queue.entries()) {
     if (request.wait) return queue.slice(0, Math.max(i, 1));
-    if (request.writes && request.shares(longReads)) return queue.slice(0, i);
+    if (request.writes && (request.shares(longReads) || (followsRepeat && !request.inDoubt))) return queue.slice(0, i);
+    followsRepeat ||= request.writes && request.inDoubt;
     if (!request.writes && !request.brief) request.mark(longReads);
   }
   return queue;

@@ -218,15 +218,21 @@ class Engine:
 
         A read that is repeated must not see a write that was sent behind it.
         So a brief one gets an ID, and a longer one ends the round there.
+        So does a write's first attempt behind a repeated one: see _lookups.
         """
         if due := due_lookups(queue, self.partition_count):
             return due[: LONGEST_ROUND // 4] if due[0].lookup else due
         batch = [request for request in queue[:LONGEST_ROUND] if not request.settled]
         long_reads: set[int] = set()
+        follows_repeat = False
         for i, request in enumerate(batch):
-            if request.writes and not long_reads.isdisjoint(request.slots):
+            is_unguarded = follows_repeat and not request.in_doubt
+            if request.writes and (
+                is_unguarded or not long_reads.isdisjoint(request.slots)
+            ):
                 del batch[i:]
                 break
+            follows_repeat |= request.writes and request.in_doubt
             if not request.writes and not request.brief:
                 long_reads.update(request.slots)
         written: set[int] = set()

@@ -3,6 +3,7 @@
 A refusal such as OOM is not stored, and stops no later write. If it is lost with its connection, a repeat would run
 the write behind those. So the writes of one partition that have lost their replies are first looked up, by WATCHID.
 Their first attempt may still be on its way, so the repeats go under IFWATCHED, and are looked up again if they fail.
+That keeps them from passing one that is refused. A first attempt has no such guard, so it is never in a round behind them.
 """
 
 import secrets
@@ -25,13 +26,20 @@ def lanes(requests: Iterable[Request], count: int) -> Iterable[list[Request]]:
     return groups.values()
 
 
+def is_lost(result: object) -> bool:
+    """Tell whether a failure says nothing of what became of the attempt."""
+    if isinstance(result, Exception) and is_reply(result):
+        return wire_text(result).startswith("UNKNOWN")
+    return True
+
+
 def order_lookups(batch: Sequence[Request], count: int) -> None:
     """Follow a round that was sent."""
     for request in batch:
         if request.is_watched() and not request.lookup:
             request.lookup, request.watch = Lookup.DUE, 0
     failed = (r for r in batch if not r.settled and isinstance(r.result, Exception))
-    lost = (r for r in failed if not r.is_fencing and not is_reply(r.result))
+    lost = (r for r in failed if r.in_doubt and not r.is_fencing and is_lost(r.result))
     for lane in lanes(lost, count):
         for request in lane if len(lane) > 1 else ():
             request.lookup, request.watch = Lookup.DUE, 0

@@ -24,7 +24,9 @@
 // write ends with its stored reply, or else with an [UnknownError]. Every other ending goes through Client.finishUnanswered, which sees to that.
 //
 // Order within a stream's partition. Its requests in flight are all on one connection, where the node keeps their order. Each names the first
-// of them in TALLOW AFTER, so that the node refuses it if it has refused an earlier one, even when the client never hears of that. And a
+// of them in TALLOW AFTER, so that the node refuses it if it has refused an earlier one, even when the client never hears of that.
+// A limit that stops a first attempt as it is applied lets later writes pass. So each resend is announced: it gets such a refusal
+// again, and nothing passes it when it is refused, since a delayed first attempt could then run out of turn. And a
 // write waits for earlier reads, since a read that is sent again must not see it. pin.go spares short reads that wait, and early.go and
 // unread.go keep the order around long replies. handovers.go keeps a job from being pushed without its data.
 //

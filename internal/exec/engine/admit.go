@@ -36,6 +36,7 @@ func (e *Engine) Admit(id clustermap.PartitionID, c *call.Call, now int64, reply
 		}
 	}
 	if refusal := e.misdated(c, p, now); refusal != "" {
+		e.idWatches.end(c, p)
 		refuse(reply, refusal)
 		return false
 	}
@@ -48,6 +49,7 @@ func (e *Engine) Admit(id clustermap.PartitionID, c *call.Call, now int64, reply
 		refuse(reply, command.ErrIDWatchEnded)
 		return false
 	case !e.hasRoomFor(c, p, now, reply):
+		e.idWatches.end(c, p)
 		return false
 	}
 	e.idWatches.noteAdmitted(c)

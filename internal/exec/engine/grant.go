@@ -79,3 +79,10 @@ func (x *execution) stopPartition() {
 	x.overGrant, grant.StoppedAt = true, x.entry.Seq
 	x.setGrant(grant)
 }
+
+// stopBehindRefusal is stopPartition for a write that keeps its refusal as its reply.
+func (x *execution) stopBehindRefusal() {
+	grant := *x.grant()
+	x.stopped, grant.StoppedAt = true, x.entry.Seq
+	x.setGrant(grant)
+}

@@ -209,12 +209,13 @@ func (n *node) nextEntry(payload []byte) call.Entry {
 	return call.Entry{Position: position, Time: n.now, Seed: uint32(seq), Payload: payload}
 }
 
-// submit runs a call and leaves any stream in its reply unread. It renews a disk grant, but gives no first one.
+// submit runs a call and leaves any stream in its reply unread. It renews a disk grant, but gives no first one, except to end a stop.
 func (n *node) submit(payload []byte, writes bool) *call.Reply {
 	reply, logged, granted := &call.Reply{}, false, false
 	for c := n.prepare(payload); ; {
 		n.onCore(func() {
-			granted = n.engine.Store().Partition(testPartition).Settings().DiskGrant.Given
+			grant := n.engine.Store().Partition(testPartition).Settings().DiskGrant
+			granted = grant.Given || grant.StoppedAt != 0
 			if writes {
 				logged = n.engine.Admit(testPartition, c, n.now, reply)
 			} else {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"time"
 
 	"lanternfall.example/tallow/internal/data/idtable"
@@ -13,9 +14,10 @@ import (
 // When a pipeline's connection is lost, its first attempt may still be on its way. If one of its writes is then refused,
 // as with OOM, and a later one runs, a retry of the first would run out of turn. So an adapter first names the pipeline's
 // request IDs in their order, with WATCHID, which also tells it which have run. It sends the retries under IFWATCHED,
-// and the primary refuses one if it has since admitted any attempt at a later ID of the list.
+// and the primary refuses one if it has since admitted any attempt at a later ID of the list. Nor may a retry pass an
+// earlier one that is refused, since that one's first attempt could still run. So such a refusal ends the watch.
 //
-// All of this happens before the log, in the primary's memory. A watch that has been forgotten, or was made
+// Watches are only in the primary's memory. A watch that has been forgotten, or was made
 // under another primary, refuses its retries too, and the adapter makes a new one.
 
 // Watches are forgotten all at once, when they have this many IDs or none has been added for this long.
@@ -88,6 +90,13 @@ func (id watchedID) noteAdmitted() {
 func (w *idWatches) isInTurn(c *call.Call, p *values.Partition) bool {
 	id := w.byID[digestOf(c)]
 	return id.idWatch != nil && id.idWatchName == watchNameIn(p, c.IDWatch) && id.latestAdmitted <= id.number
+}
+
+// end follows the refusal of a call. If that was under IFWATCHED, its watch admits no more retries.
+func (w *idWatches) end(c *call.Call, p *values.Partition) {
+	if watch := w.byName[watchNameIn(p, c.IDWatch)]; watch != nil {
+		watch.latestAdmitted = math.MaxInt
+	}
 }
 
 // noteAdmitted must be told of each write that goes into the log.

@@ -8,7 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-const watchEnded = "-TRYAGAIN a later write"
+const watchEnded = "-TRYAGAIN another write"
 
 // watching returns a node at which the IDs a, b and c are watched, in that order, under the token 7.
 func watching(t *testing.T) *node {

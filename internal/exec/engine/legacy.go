@@ -47,6 +47,8 @@ const (
 	sinceScriptsShareLimits = clustermap.Level5
 	// A NOSCRIPT is stored like any refusal, so a resend with the script's text gets it too.
 	sinceNoscriptIsApart = clustermap.Level6
+	// The writes in the log behind a resend run even if that is refused.
+	sinceRefusedResendsStop = clustermap.Level6
 	// See stackAtLevel5.
 	sinceOwnTimesInStacks = clustermap.Level6
 )
@@ -74,11 +76,9 @@ func (x *execution) confirmStop() {
 // stopBehindScript applies a rule that only Level5 has: a script that meets a limit stops its partition, unless it is fenced.
 // The writes behind it in the log are skipped, and the primary logs them again. At other levels the refusal is an ordinary reply.
 func (x *execution) stopBehindScript(c *call.Call) {
-	grant := *x.grant()
 	isScript := c.Writes && x.call.Step == nil && !c.IsBlock && c.Commands[0].IsWritingScript()
-	if isScript && grant.Given && x.scope.Level() == clustermap.Level5 && !c.IsFenced() {
-		x.stopped, grant.StoppedAt = true, x.entry.Seq
-		x.setGrant(grant)
+	if isScript && x.grant().Given && x.scope.Level() == clustermap.Level5 && !c.IsFenced() {
+		x.stopBehindRefusal()
 	}
 }
 

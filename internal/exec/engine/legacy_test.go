@@ -49,14 +49,14 @@ func TestScriptWithItsTextGetsAStoredNoscriptOnlyBelowLevel6(t *testing.T) {
 	}
 }
 
-func TestRepeatedRefusalOfAScriptStopsNoLaterWrite(t *testing.T) {
+func TestRefusedResendStopsLaterWritesFromLevel6(t *testing.T) {
 	script := []string{"EVAL", "return ('x'):rep(2^30)", "1", "k"}
-	for _, level := range []clustermap.Level{clustermap.Level5, clustermap.Level6} {
+	for level, pushed := range map[clustermap.Level]string{clustermap.Level5: ":1", clustermap.Level6: ":0"} {
 		n := newSteppingNodeAt(t, level)
 		n.applyUnderID(false, script...)
 		n.grant(clustermap.DiskGrant{Growth: 1 << 30, Spare: 1 << 30, StoppedAt: n.log[len(n.log)-1].Seq})
 		n.applyUnderID(true, script...)
 		n.applyLine("RPUSH {k}jobs a")
-		n.expect("LLEN {k}jobs", ":1")
+		n.expect("LLEN {k}jobs", pushed)
 	}
 }

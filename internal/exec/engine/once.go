@@ -89,6 +89,9 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 		if outcome, stored, err = x.earlierRefusal(c, requests[0], now); err != nil {
 			return err
 		}
+		if outcome == idtable.Stored {
+			x.stopBehindResend(c)
+		}
 	}
 	if outcome == idtable.New {
 		if refused, err := x.refusesWithdrawn(c); refused || err != nil {
@@ -118,6 +121,16 @@ func (x *execution) earlierRefusal(c *call.Call, request idtable.Request, now in
 	return outcome, stored, nil
 }
 
+// stopBehindResend follows a refusal that leaves the call's request ID unused. If the call is a resend, its first attempt
+// may still be on its way, and may then run. So the writes that were sent behind the resend must not run now.
+// They may be in the log already, so the partition stops, and the primary refuses them as it logs the others again.
+func (x *execution) stopBehindResend(c *call.Call) {
+	if (c.Resent || c.IDWatch != 0) && x.scope.Level() >= sinceRefusedResendsStop {
+		x.stopBehindRefusal()
+		x.idWatches.end(c, x.partition)
+	}
+}
+
 // namesItsScript reports whether a call's NOSCRIPT is stored apart, where the same call with the script's text does not look.
 func namesItsScript(c *call.Call, p *values.Partition) bool {
 	return !c.IsBlock && c.Commands[0].Spec.Is(command.NamesScript) && p.Settings().Level >= sinceNoscriptIsApart
@@ -141,6 +154,10 @@ func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idt
 	x.out.Mode = handler.Whole
 	seed := x.scope.Seed
 	settled := x.executeInGrant(c) && !x.waitsAgain()
+	lacksScript := x.lacksScript && namesItsScript(c, p)
+	if !settled && (!isPinnedRead(c, p) || lacksScript) && !x.overGrant && !x.lacksAnswers && resp.IsError(x.out.Body) {
+		x.stopBehindResend(c)
+	}
 	if x.overGrant || x.lacksAnswers || x.stopped && x.inRun { // it will be applied again, and must then find no trace of itself
 		x.tx.PrepareEnd(0)
 		return nil
@@ -154,7 +171,6 @@ func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idt
 		x.execute(c)
 	}
 	x.spillIfCrowded()
-	lacksScript := x.lacksScript && namesItsScript(c, p)
 	if settled && !x.isProvisional || isPinnedRead(c, p) && !lacksScript {
 		requests[0].Private = x.isPrivate(c, p)
 		x.remember(requests, stored)

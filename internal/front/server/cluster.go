@@ -87,7 +87,8 @@ func (h *handler) role() topology.Role {
 //     follows, other runs pass one that is refused or waits for a locked key, and one partition can't pause the connection.
 //   - CONCURRENT, after RUNS: a read without AFTER may pass the unanswered commands before it.
 //   - AGAIN: the next command or block repeats one whose reply was lost. If the log has an OOM for its request ID, it gets
-//     that again, and does not run after the writes that were behind it.
+//     that again, and does not run after the writes that were behind it. If it is refused, even as it is applied, so are
+//     the writes that follow it by AFTER, since its first attempt may yet arrive and run.
 //
 // Commands under way:
 //

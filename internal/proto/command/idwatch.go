@@ -9,7 +9,7 @@ var WatchID, ifWatchedSpec = byName["watchid"], byName["ifwatched"]
 const ErrBadWatchID Error = "ERR use ONCE id WATCHID key token outside a block, and then ONCE id IFWATCHED token around a write in one slot; a token is a positive integer"
 
 // ErrIDWatchEnded refuses a write under IFWATCHED. Only its client can do anything about that, so a gateway does not retry it.
-const ErrIDWatchEnded Error = "TRYAGAIN a later write of this pipeline may have run, so this one was not; send WATCHID again"
+const ErrIDWatchEnded Error = "TRYAGAIN another write of this pipeline has run or failed out of turn, so this one was not run; send WATCHID again"
 
 // ParseIDWatch returns zero for a bad token.
 func ParseIDWatch(text []byte) uint64 {

@@ -138,7 +138,7 @@ type Watch struct {
 type Call struct {
 	// RequestID covers the whole call, and is scoped to FirstKey. It may be nil.
 	RequestID []byte
-	// IDWatch is the argument of IFWATCHED, or zero. Only admission heeds it.
+	// IDWatch is the argument of IFWATCHED, or zero.
 	IDWatch uint64
 	// IsBlock tells a MULTI block, whose reply is an array, from a lone command.
 	IsBlock bool

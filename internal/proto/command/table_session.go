@@ -28,7 +28,7 @@ var transactionFamily = family{
 		{233, "watchid", clustermap.Level6, 3, Read | Brief | Extension | NotInScripts, oneKey, NoElements, LoadHeader, NoMerge,
 			"key token", "O(1)", "For adapters. Under ONCE, gets IDREUSED if the ID has been used, and otherwise leaves it unused and adds it to the token's list."},
 		{0, "ifwatched", clustermap.Level6, -4, Wrapper | Extension, noKeys, NoElements, LoadHeader, NoMerge,
-			"token command key [arg ...]", "that of the command", "For adapters. Right after ONCE, gets TRYAGAIN if a later ID of the token's list may have been used since."},
+			"token command key [arg ...]", "that of the command", "For adapters. Right after ONCE, gets TRYAGAIN if a later ID of the token's list may have been used since, or a retry under the token was refused."},
 		{0, "ifversion", level0, -4, Wrapper | Extension, noKeys, NoElements, LoadHeader, NoMerge,
 			"version command key [arg ...]", "that of the command", "Runs a command only if its first key is at a version."},
 	},

@@ -77,8 +77,6 @@ func (c *call) checkOrder(later *call) (brokenRule string) {
 	// A write that is stopped as it is applied lets those pass that are in the log by then.
 	metLimit := errors.Is(c.err, driver.ErrOutOfMemory) || c.world.limited[c.key] && c.outcome() != answered
 	switch {
-	case c.world.revived[c.key]:
-		// This bug is open: journal/bugs/late-first-attempt.md.
 	case c.outcome() == answered && !changesData(c.name) && laterPlace >= 0 && laterPlace < c.place:
 		return "D3 a read saw a later write"
 	case c.outcome() == answered && !changesData(later.name) && later.outcome() == answered && later.place < c.place+min(place+1, 1):

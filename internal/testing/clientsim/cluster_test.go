@@ -261,12 +261,16 @@ func (p *partition) apply(r *request) {
 		return
 	case r.again && p.limited[r.id+r.key] || r.name == "INCR" && w.strikes(lateLimit):
 		p.limited[r.id+r.key], w.limited[r.key] = true, true
-		w.limitedAgain[r.key] = w.limitedAgain[r.key] || r.again
-		if l := r.link; w.random.IntN(4) == 0 { // the hard case is that the driver never hears of it
+		if l := r.link; w.random.IntN(4) == 0 || w.favoursLateAttempts { // the hard case is that the driver never hears of it
 			l.down = latest(l.down, time.Now().Add(w.span()))
 			w.at(l.down, l.reset)
 		}
+		if !r.again { // later writes pass it
+			r.answer(errFull)
+			return
+		}
 		p.refuse(r, errFull)
+		p.skipLog()
 		return
 	}
 	reply := fmt.Sprint(":", len(p.history))
@@ -278,7 +282,6 @@ func (p *partition) apply(r *request) {
 	}
 	if changesData(r.name) {
 		p.history = append(p.history, r.key)
-		w.revived[r.key] = w.limitedAgain[r.key]
 	}
 	if r.id != "" {
 		p.replies[r.id+r.key] = storedReply{r.name, reply}
@@ -287,6 +290,12 @@ func (p *partition) apply(r *request) {
 		p.leaveInDoubt(r)
 	}
 	r.answer(reply)
+}
+
+// skipLog has the entries in the log change nothing, and starts their requests again.
+func (p *partition) skipLog() {
+	p.log, p.held = nil, append(p.log, p.held...)
+	p.admitHeld()
 }
 
 // failOver leaves the whole log in doubt, keeps some of its start, and has another node lead after a while.

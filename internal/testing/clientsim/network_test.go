@@ -1,6 +1,7 @@
 package clientsim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -53,6 +54,11 @@ func (l *link) Write(data []byte) (int, error) {
 	defer l.world.mu.Unlock()
 	if l.isBroken {
 		return 0, errReset
+	}
+	if w := l.world; w.favoursLateAttempts && bytes.Contains(data, []byte("INCR")) && !bytes.Contains(data, []byte("AGAIN")) && w.random.IntN(8) == 0 {
+		// These first attempts are delayed, and the driver loses the connection meanwhile.
+		l.up = latest(l.up, time.Now().Add(w.upTo(300*time.Millisecond)))
+		w.at(time.Now().Add(w.upTo(5*time.Millisecond)), l.reset)
 	}
 	// The two halves may be parted by a fault.
 	cut := l.world.random.IntN(len(data) + 1)
@@ -111,7 +117,7 @@ func (l *link) Close() error {
 func (l *link) reset() {
 	l.isBroken = true
 	l.arrived.Broadcast()
-	if l.world.random.IntN(2) == 0 {
+	if l.world.random.IntN(2) == 0 && !l.world.favoursLateAttempts {
 		l.isGone = true
 	} else {
 		l.carry(&l.up, func() { l.isGone = true })

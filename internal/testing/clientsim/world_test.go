@@ -36,15 +36,16 @@ type world struct {
 	// isCalm says that nothing goes wrong. Otherwise each fault strikes one request in so many, or none if that is zero.
 	isCalm bool
 	rarity [requestFaults]int
+	// favoursLateAttempts makes it common that a delayed first attempt arrives after its resend has been refused.
+	favoursLateAttempts bool
 
 	links       []*link
 	frozenUntil [nodeCount]time.Time
 	partitions  [partitionCount]*partition
 	version     clustermap.Version
 	watches     []func()
-	// limited has the keys of the writes that a limit has stopped as they were applied, and limitedAgain those where
-	// that was an announced resend. revived has those that their delayed first attempt has run afterwards.
-	limited, limitedAgain, revived map[string]bool
+	// limited has the keys of the writes that a limit has stopped as they were applied.
+	limited map[string]bool
 	// fenced has those of the pops whose request IDs the driver has used up.
 	fenced map[string]bool
 
@@ -104,13 +105,16 @@ func (w *world) causeFault() {
 func newWorld(seed uint64) *world {
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0)), isCalm: seed%16 == 15, hasIDs: seed%8 != 3, version: 1, attempts: map[string][]attempt{},
-		limited: map[string]bool{}, limitedAgain: map[string]bool{}, revived: map[string]bool{}, fenced: map[string]bool{},
+		limited: map[string]bool{}, fenced: map[string]bool{},
 	}
 	for id := range w.partitions {
 		w.partitions[id] = &partition{id: id, primary: id, replies: map[string]storedReply{}, limited: map[string]bool{}}
 	}
 	for fault := range w.rarity {
 		w.rarity[fault] = []int{0, 0, 10, 50}[w.random.IntN(4)]
+	}
+	if w.favoursLateAttempts = seed%4 == 2; w.favoursLateAttempts {
+		w.rarity = [requestFaults]int{lateLimit: 4}
 	}
 	return w
 }

@@ -40,3 +40,21 @@ func TestResentScriptsAndStoredRefusals(t *testing.T) {
 		})
 	}
 }
+
+// The resends of two writes are sent as the Go client sends them. The first is refused, and the client never hears of it.
+func TestLateFirstAttemptKeepsItsOrder(t *testing.T) {
+	primary := startCluster(t).Primary("jobs")
+	first := once("EVAL ('x'):rep(redis.call('exists','{jobs}full')*2^30)return(redis.call('rpush','jobs','first')) 1 jobs")
+	second := once("RPUSH jobs second")
+	witness := connect(t, primary).send("SET {jobs}full 1").expect("+OK")
+
+	resends := connect(t, primary).send("TALLOW RUNS", "TALLOW TAGGED").expect("+OK", "+OK")
+	resends.send("TALLOW AGAIN", first, "TALLOW AGAIN", "TALLOW AFTER 1", second)
+	for range 2 * 4 { // each reply follows its number
+		resends.read()
+	}
+
+	witness.send("DEL {jobs}full").expect(":1")
+	connect(t, primary).send(first, second).expect(":", ":")
+	witness.send("LINDEX jobs 0", "LINDEX jobs 1").expect(`"first"`, `"second"`)
+}
