@@ -2,7 +2,7 @@
 //
 // It lies between a node's connections, which hand it a [call.Request], and two things that know nothing of each other: the
 // replication protocol in package replica, and the [Machine] that holds the data. Like the protocol it has no I/O, clock or
-// goroutine of its own. A [Host] is given events in batches, and Flush then gives a step to each partition that has work.
+// goroutine of its own. A [Host] is given events in batches, and Flush then gives a turn to each partition that has work.
 //
 // # The life of a request
 //
@@ -21,6 +21,8 @@
 //	  - Unconfirmed (confirm.go). A read has its reply, and waits for the protocol to show that this node was still the primary.
 //	  - Parked (parking.go). A blocking pop has found nothing, and waits outside the log for a push. waking.go has the rule
 //	    by which it is served.
+//
+// A provisional pop makes one more stop. Once its entry is applied, its reply is an offer, which waits until it may be released (offers.go).
 //
 // # Invariants
 //

@@ -12,7 +12,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// This file holds the replies of provisional pops until they may be released (P3).
+// This file holds the replies of provisional pops until they may be released (rule P3 of package twophase).
 
 // The more replies of a stack are released ahead of its verdicts, the more are lost if their owner dies. So a gateway is sent
 // mostEarly at a time, which it passes on in about a round trip. The backups hear of as many more, so that those can follow at once.

@@ -13,7 +13,7 @@ import (
 	"lanternfall.example/tallow/internal/repl/replica"
 )
 
-// This file has the primary decide the provisional pops whose owners do not (P3).
+// This file has the primary decide the provisional pops whose owners do not (rule P3 of package twophase).
 
 const (
 	// wantedPatience is how long an owner may keep other requests from a key. It is less than a plain write may wait.

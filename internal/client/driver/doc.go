@@ -47,7 +47,7 @@
 //
 // A gateway's requests are "forwarded". Their client may have no request ID, and will send a write again if it hears nothing for long. So the
 // gateway can end a request's time early, and the driver then asks the node to refuse it, which often turns doubt into a refusal (expiry.go).
-// preflight.go and take.go protect such a client's pops.
+// preflight.go, provisional.go and poporder.go protect such a client's pops.
 //
 // # Work that no queue sends
 //

@@ -1,5 +1,5 @@
 // Package calls carries the commands of a client's connection to whatever runs them, and their replies back to the
-// socket, within a budget of memory. It lies between package calls, which turns bytes into commands, and a handler in
+// socket, within a budget of memory. It lies between package conn, which turns bytes into commands, and a handler in
 // package server or gateway, which knows where each must go. It leaves every decision of order and time to package pipeline.
 //
 //	conn ── Line.NewCall ──> handler ── Call.Admit, then Submit or Start ──> the core, or another goroutine

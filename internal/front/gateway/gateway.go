@@ -1,8 +1,9 @@
 // Package gateway makes a cluster look like one plain Redis server.
 //
-// It keeps no state of its own. Package conn serves its clients. Each connection is a Stream of
-// package driver, which routes, keeps order and retries under request IDs. Replies pass through as the
-// nodes encoded them, so the gateway has clients that speak RESP2 and others that speak RESP3.
+// It keeps no state of its own. Package conn serves its clients, and hands each command to handler.Run (handler.go). That
+// forwards it on the connection's [driver.Client.Stream], which routes it, keeps its order and retries it under a request ID.
+// The reply comes back through relay.Receive. It passes through as the node encoded it, so the gateway has one set of
+// driver clients for RESP2 and another for RESP3.
 package gateway
 
 import (
