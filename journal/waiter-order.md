@@ -51,8 +51,13 @@ Jobs taken in a second through a gateway, on a very busy machine where a commit 
 | 32 scripts that push, 32 `BLPOP` | 3,300, 2,500, 3,200 | **400, 460, 370** |
 | BullMQ, 32 producers and 4 workers in one process, which was the limit | 930, 980, 910 | 1,050, 870, 980 |
 
-**The cost** is in the two bold rows. While a worker is idle, its key takes one script, or one `ZADD` for a provisional pop, in each commit.
-Either could change what the waiter gets, and before they did so unnoticed. A backlog lifts the limit, since nobody then waits.
+**The strict rule was too dear,** as the two bold rows show. While a worker was idle, its key took one script, or one `ZADD` for a provisional pop, in each commit.
+A tester then had 200 connections pipeline 10 scripts each beside one idle worker, and over half were refused. Both rows were measured before these two changes:
+
+- Scripts of different pipelines share a commit. **This gives up exactness:** one can pop what another has just pushed for a waiter. The tester's 2,000 now take 0.5 s, against 0.26 with no worker, and none is refused.
+  One pipeline keeps the exact order, so 10 of 500 scripts take 1.9 s, against 0.2.
+- `ZADD`s of different pipelines go ahead of the waiters that they have woken. None has been answered, so the outcome is Valkey's for another order of arrival.
+
 The code has also grown, from 1,020 lines to 1,400.
 
 ## Two limits

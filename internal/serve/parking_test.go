@@ -117,6 +117,28 @@ func TestOnlyAWaitersKeysWaitForAScriptThatMayFeedIt(t *testing.T) {
 	p.expectEnded(t, script, push, w[1], update, w[0], removal, sibling)
 }
 
+func TestScriptsOfDifferentPipelinesShareACommitBesideAnIdleWorker(t *testing.T) {
+	p, w := parkWaiters("BLPOP q 0")
+	const script = "EVAL return 1 q"
+	first := p.do(script, nil)
+	behind, other := p.do(script, first), p.do(script, nil)
+	if !other.Logged || behind.Logged {
+		t.Fatalf("another client's script is logged: %t, and the next of the same pipeline: %t", other.Logged, behind.Logged)
+	}
+	p.expectEnded(t, first, other, w[0], behind)
+}
+
+func TestZaddsOfDifferentPipelinesDoNotEachWaitForAVerdict(t *testing.T) {
+	p, waiters := parkWaiters("BZPOPMIN z 0", "BZPOPMIN z 0", "BZPOPMIN z 0")
+	for i, waiter := range waiters {
+		waiter.PopName = fmt.Append(nil, "1-waiter", i)
+	}
+	first := p.do("ZADD z 3 a", nil)
+	if other, behind := p.do("ZADD z 2 b", nil), p.do("ZADD z 1 c", first); !other.Logged || behind.Logged {
+		t.Errorf("another client's ZADD is logged: %t, and the next of the same pipeline: %t", other.Logged, behind.Logged)
+	}
+}
+
 func TestWaiterKeepsItsPlaceIfItsPushFails(t *testing.T) {
 	p, w := parkWaiters("BLPOP q 0", "BLPOP q 0")
 	p.expectEnded(t, p.do("RPUSH q refused", nil))

@@ -85,6 +85,8 @@ type keyCluster struct {
 	mergedInto *keyCluster
 	// awaited is an entry that may feed its sleepers in a way that only running it will show, or zero.
 	awaited clustermap.Seq
+	// firstScript is the entry that made it wait, if that runs a script.
+	firstScript clustermap.Seq
 	// ready has the keys that may have something for their sleepers, in the order in which they got it.
 	ready    []*line
 	arrivals []*waiter

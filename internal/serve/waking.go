@@ -22,7 +22,7 @@ const peekerPatience = 25 * time.Millisecond
 // yieldsToWaiters reports whether a prepared request must be held, since a waiter may have to run before it.
 func (a *admission) yieldsToWaiters(p *pending) bool {
 	ws := a.waiters
-	if ws == nil || len(ws.active) == 0 || !isCommand(p.Call) || !ws.comeBefore(p) || waiterOf(p.Request) == nil && a.mayBeAwaited(p) {
+	if ws == nil || len(ws.active) == 0 || !isCommand(p.Call) || !a.waitersComeBefore(p) || waiterOf(p.Request) == nil && a.mayBeAwaited(p) {
 		return false
 	}
 	ws.hasYielded = true
@@ -30,17 +30,18 @@ func (a *admission) yieldsToWaiters(p *pending) bool {
 	return true
 }
 
-func (ws *waiters) comeBefore(p *pending) bool {
+func (a *admission) waitersComeBefore(p *pending) bool {
+	ws := a.waiters
 	if w := waiterOf(p.Request); w != nil {
 		return w.state == started && w.lines[0].keyCluster().woken[0] != w
 	}
 	for i := range p.Call.Commands {
 		cmd := &p.Call.Commands[i]
 		for _, l := range ws.linesOf(cmd) {
-			if !l.keyCluster().isSettled() {
+			if k := l.keyCluster(); !k.isSettled() && !a.joinsScripts(k, p) {
 				return true
 			}
-			if l.unlogged > 0 && (l.isWanted || p.Call.Step != nil || !l.isBehindWoken(cmd)) {
+			if l.unlogged > 0 && (l.isWanted || p.Call.Step != nil || !a.isBehindWoken(l, cmd, p)) {
 				l.isWanted = true
 				return true
 			}
@@ -49,10 +50,21 @@ func (ws *waiters) comeBefore(p *pending) bool {
 	return false
 }
 
+// joinsScripts reports whether a script may follow one of another pipeline into the log, although that may feed a waiter.
+// This is the rule's one exception. Most scripts feed nobody, and a key with an idle worker would take only one in each commit.
+func (a *admission) joinsScripts(k *keyCluster, p *pending) bool {
+	r := a.replica
+	return k.firstScript > r.Applied() && p.Write && p.Call.Step == nil && p.Call.RunsScripts() && !r.inflight.followsUnapplied(*p)
+}
+
 // isBehindWoken reports whether a command is a push that changes nothing for the woken waiters, even if it is logged before them.
 // Without this, each push to a busy queue would wait for the verdict on the provisional pop that the last one has fed.
-func (l *line) isBehindWoken(push *command.Command) bool {
-	if kind, _ := push.Push(); kind != "list" {
+// A ZADD may change what they get, but only as if it had arrived before the unanswered ones of other clients.
+func (a *admission) isBehindWoken(l *line, push *command.Command, p *pending) bool {
+	r := a.replica
+	kind, _ := push.Push()
+	isConcurrent := kind == "zset" && l.lastWrite > r.Applied() && l.keyCluster().woken[0].state == woken && !r.inflight.followsUnapplied(*p)
+	if kind != "list" && !isConcurrent {
 		return false
 	}
 	for _, w := range l.keyCluster().woken {
@@ -61,7 +73,7 @@ func (l *line) isBehindWoken(push *command.Command) bool {
 		case at < 0, w.peeks():
 		case w.from == nil, at < slices.Index(w.lines, w.from), len(w.lines) > len(w.sources):
 			return false
-		case w.from == l && (w.pop.Count > 1 || w.pop.AtHead == push.PushesAtHead()):
+		case w.from == l && (w.pop.Count > 1 || kind == "list" && w.pop.AtHead == push.PushesAtHead()):
 			return false
 		}
 	}

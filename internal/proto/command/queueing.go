@@ -16,12 +16,13 @@ const (
 	pushesHead
 	pushesTail
 	addsMember
-	setsSecondsToLive
+	setsTimeToLive
 	consumesStream
 )
 
 var queueRoles = indexQueueRoles(map[string]queueRole{
-	"lpop": popsHead, "blpop": popsHead, "lpush": pushesHead, "rpush": pushesTail, "zadd": addsMember, "expire": setsSecondsToLive,
+	"lpop": popsHead, "blpop": popsHead, "lpush": pushesHead, "rpush": pushesTail, "zadd": addsMember,
+	"expire": setsTimeToLive, "pexpire": setsTimeToLive,
 	"xack": consumesStream, "xreadgroup": consumesStream, "xclaim": consumesStream, "xautoclaim": consumesStream,
 	"xdel": consumesStream, "xtrim": consumesStream,
 })
@@ -97,9 +98,9 @@ func (c *Command) MayCreate(key int) bool {
 	return c.Spec.Is(MayGrow | RunsScript)
 }
 
-// SetsLaterExpiry reports whether a command only gives its key some seconds to live.
+// SetsLaterExpiry reports whether a command only gives its key some time to live.
 func (c *Command) SetsLaterExpiry() bool {
-	return c.queueRole() == setsSecondsToLive && isCount(c.Args[2])
+	return c.queueRole() == setsTimeToLive && isCount(c.Args[2])
 }
 
 // LeavesStreamEnd reports whether a write is one of a stream's consumers, and so can't give a waiting one anything.
