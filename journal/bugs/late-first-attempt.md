@@ -1,6 +1,6 @@
 # A stream's write ran out of turn by its delayed first attempt
 
-**Found by** `testing/clientsim`, once in about 40,000 seeds. It then showed every time against the engine, a real node and all three adapters.
+**Found by** `testing/clientsim`, once in about 40,000 seeds. It then showed in every run against the engine, a real node and all three adapters.
 
 **How it showed.** Two writes of one stream to one partition both succeeded, but the second had taken effect first. That took four things at once:
 
@@ -27,7 +27,8 @@ The adapters' resends are the writes under [`IFWATCHED`](N2.md). A refusal of on
 | Have each first attempt name its connection, and let a resend bar that connection in the partition | It adds bytes to every score update, and state to each partition |
 | Have each resend name the write before it, and run only if that has | It would stop no one else's writes. But it needs a new field, and a first attempt behind the resends would have to carry it or wait |
 
-**Cost.** A first attempt has no more bytes, and one more test of a flag. Each resend that is refused as it is applied has the partition's writes under way logged again, which takes about a commit. That could add up if a board is at its size limit during a failover, and has not been timed.
+**Cost.** A first attempt has no more bytes, and one more test of a flag. Each resend that is refused as it is applied has the partition's writes under way logged again, which takes about a commit. On a crowded machine, 200 connections that each had one resend refused were all answered in 0.60, 0.56 and 0.48 s, against 0.15, 0.08 and 0.12 s for first attempts.
+A failover of a board that is at its size limit could meet that.
 The writes in doubt behind an `OOM` now stay in doubt, where some used to get their replies. An adapter takes one more round after `UNKNOWN` in a pipeline, and two more for each missing script among its repeats.
 
 **What remains.** The old behaviour lasts until an upgrade has reached level 6. An adapter whose user may not send `WATCHID` has no watch.
@@ -35,4 +36,4 @@ The writes in doubt behind an `OOM` now stay in doubt, where some used to get th
 **Wrong guess.** The simulator's nodes refused the rest of a run after any `OOM`. Real ones did so only before the log, and the model now follows them.
 
 **Tests.** `TestLateFirstAttemptDoesNotRunBehindAResend` and `TestRefusedRetryEndsItsWatch` on the engine, `TestLateFirstAttemptKeepsItsOrder` on a real node, and "a late first attempt whose repeat is refused keeps its turn" in `adapters/limits_test.go`.
-A quarter of the simulator's seeds make these faults common, and its check of order has no exception for them. Without the fix, four searches each failed within 83 seeds.
+A quarter of the simulator's seeds make these faults common, and its check of order has no exception for them. Without the fix, four searches each failed within 83 seeds. With it, 24,000 passed.
