@@ -176,7 +176,7 @@ func TestFunctionsFollowTheirCallersPermissions(t *testing.T) {
 	}
 }
 
-func TestPausedKeeperOfTheLibrariesRunsNoOldCode(t *testing.T) {
+func TestPausedKeeperOfTheLibrariesReadsNoOldCode(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	keeper := cluster.Primary(string(command.CatalogKey()))
@@ -190,9 +190,16 @@ func TestPausedKeeperOfTheLibrariesRunsNoOldCode(t *testing.T) {
 		}
 		return nil
 	})
-	late.send("FCALL_RO version 0")
+	late.send("FUNCTION LIST") // which reads the libraries as FCALL does, but can't get MOVED
 	keeper.Resume()
-	if reply := late.read(); reply.Kind != resp.Error {
-		t.Errorf("the flushed function gave %s", reply)
-	}
+	testcluster.Eventually(t, func() error {
+		reply := late.read()
+		if reply.Kind == resp.Error {
+			late.send("FUNCTION LIST")
+			return errors.New(reply.Text())
+		} else if reply.String() != "*[]" {
+			t.Fatalf("the node still has %s", reply)
+		}
+		return nil
+	})
 }
