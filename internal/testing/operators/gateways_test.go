@@ -22,7 +22,7 @@ func awaitPage(t *testing.T, address, pattern string) {
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
 		if page := fmt.Sprint(response.StatusCode, " ", string(body)); err != nil || !regexp.MustCompile(pattern).MatchString(page) {
-			return fmt.Errorf("%s gave %.500q, %v", address, page, err)
+			return fmt.Errorf("%s gave %.500q, %w", address, page, err)
 		}
 		return nil
 	})
