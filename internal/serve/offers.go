@@ -49,6 +49,9 @@ func (a *admission) keepsPop(p pending, lock *twophase.Lock) bool {
 	if earlier := in.offerOf(lock); earlier != nil { // its gateway has sent it again
 		in.giveUpOffer(earlier)
 	}
+	if p.PopOwner != nil {
+		p.PopOwner.HasLocked = true
+	}
 	o := &offer{pending: p, lock: lock}
 	if in.offers = append(in.offers, o); in.offerByLock == nil {
 		in.offerByLock = map[*twophase.Lock]*offer{}

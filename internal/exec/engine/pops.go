@@ -83,6 +83,9 @@ func (x *execution) stack(under []*twophase.Lock, lock *twophase.Lock) (isSure b
 func (x *execution) isRevocable() bool {
 	reply := x.out.Body
 	hasData := !resp.IsNull(reply) && !resp.IsError(reply) && (x.scriptHasPopped || !resp.IsInt(reply))
+	if c := x.call; hasData && !c.IsBlock && x.scope.Level() >= clustermap.Level6 { // ZPOPMIN answers an empty array, not a null
+		hasData = !bytes.Equal(reply, c.Commands[0].ReplyIfAbsent())
+	}
 	return hasData && len(reply) <= twophase.MaxVoteBytes && !x.tx.HasStrayed() && len(x.tx.Messages) == 0
 }
 

@@ -303,3 +303,14 @@ func TestPopRunsOnlyIfTheOneThatItFollowsDoes(t *testing.T) {
 		n.expectSameOnBackup()
 	}
 }
+
+// Workers that poll would otherwise lock the empty key for each other, and get one reply in each commit.
+func TestPopThatAnswersAnEmptyArrayLocksNothing(t *testing.T) {
+	for _, pop := range []string{"ZPOPMIN q", "ZPOPMAX q 2", "SPOP q 2"} {
+		n := newSteppingNode(t)
+		if n.take(n.newPopName(), pop); n.progressOf("EXISTS q") == call.Locked {
+			t.Errorf("%s has locked its key", pop)
+		}
+		n.expectSameOnBackup()
+	}
+}

@@ -20,7 +20,7 @@ func (h *handler) namePop(op *conn.Call, id []byte) {
 		name, slot := op.PopName, op.Slot
 		op.PopOwner = &call.PopOwner{Withdraw: func() { backend.Conclude(twophase.FinishOfPop(name, slot, false)) }}
 		op.Verdict = func(delivered bool) {
-			if op.PopName != nil {
+			if op.PopName != nil && (op.PopOwner.HasLocked || !delivered) {
 				backend.Conclude(twophase.FinishOfPop(name, slot, delivered))
 			}
 		}

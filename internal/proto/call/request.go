@@ -95,6 +95,8 @@ type PopOwner struct {
 	SendEarly func(EarlyReply)
 	// Withdraw has this node, which is the owner and no longer the primary, give its verdict against the pop.
 	Withdraw func()
+	// HasLocked is set by the core once the pop has locked its keys. One that has found nothing needs no confirmation.
+	HasLocked bool
 }
 
 // A SubscriberLookup is what the primary has learned of subscribers for a call. It is apart from the Request, which may have been reused by then.
