@@ -143,6 +143,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [users](users.md): Users live in the controllers' map.
 - [settings](settings.md): A setting is read as it was meant, or refused.
 - [slow-log](slow-log.md): The slow log times how long a call held its partition.
+- [gateway-figures](gateway-figures.md): Gateways leave their traffic at a node, and waits count from a request's arrival.
 
 ## Testing
 

@@ -69,6 +69,16 @@ Two rules that a change can break without any compiler error: every path that wr
 | An import can't know of a server that nobody names while it runs. From Redis 8.8, a group's `entries-read` once differed | [T30](bugs/T30.md) |
 | 200,000 pipelined messages took 7 s, against 2 s with release 0.3, in one run on a crowded machine | [M32](bugs/M32.md) |
 
+## Wanted, and not begun
+
+| what | where to start |
+| --- | --- |
+| A log of slow waits, with their causes | [Gateways' figures](gateway-figures.md) |
+| `SET IFNE`, `DELEX`, `INCREX`, `XACKDEL` and `XDELEX`. An import ends at the last three | `proto/command`, `tools/importer/replay.go` |
+| An import from an RDB file, or from a managed source that renames `PSYNC` | `tools/importer/link.go`; `rdb` already reads the format |
+| A command that returns once deleted data has left every disk | The log's retained segments, and a compaction of everything (`records/reclaim.go`) |
+| Copies and audits that read large sequential pieces, and a restore that is spread over the nodes | They read 8 KB at a time, and a restore passes through one process |
+
 ## Fixes that are designed, and not built
 
 | bug | what would close it |
