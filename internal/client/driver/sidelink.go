@@ -70,7 +70,7 @@ func (c *Client) park(ctx, waiting context.Context, place *linePlace, provisiona
 				}
 				reply := Reply(body).Clone()
 				if provisional.noteEarly(pop) && provisional.Deliver != nil {
-					provisional.Deliver(reply)
+					provisional.Deliver(reply.Clone()) // it keeps and reuses that memory, while Block still reads the reply
 				}
 				answered <- outcome{reply: reply}
 				return provisional != nil
