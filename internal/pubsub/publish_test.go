@@ -156,19 +156,21 @@ func TestAMessageIsNotPassedByOneThatItHasCaused(t *testing.T) {
 }
 
 func TestAFrozenHubIsOwedLittle(t *testing.T) {
-	inWorld(t, "", func(w *world) {
-		publisher, payload := w.relay("publisher"), string(make([]byte, 1<<20))
-		w.mustPublish(publisher, "", 0)
-		strikeBackup(silent)(w)
-		for range 64 {
-			w.mustPublish(publisher, payload, 0)
-		}
-		publisher.locked(func() {
-			if l := publisher.uplinks["a"]; l.queuedBytes+l.sentBytes > 3*windowBytes {
-				w.Errorf("its link holds %d bytes", l.queuedBytes+l.sentBytes)
+	for role, freeze := range map[string]func(*world){"backup": strikeBackup(silent), "primary": strikePrimary(silent)} {
+		inWorld(t, role, func(w *world) {
+			publisher, payload := w.relay("publisher"), string(make([]byte, 1<<20))
+			w.mustPublish(publisher, "", 0)
+			freeze(w)
+			for range 64 {
+				w.mustPublish(publisher, payload, 0)
 			}
+			publisher.locked(func() {
+				if l := publisher.uplinks["a"]; l.queuedBytes+l.sentBytes > 3*windowBytes {
+					w.Errorf("its link holds %d bytes", l.queuedBytes+l.sentBytes)
+				}
+			})
 		})
-	})
+	}
 }
 
 func TestARelayOfRelease03IsRefused(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,14 +147,20 @@ func TestWaiterKeepsItsPlaceIfItsPushFails(t *testing.T) {
 }
 
 func TestNoWayToRemovePassesWokenWaiters(t *testing.T) {
-	for _, removal := range []string{"DEL wallet", "INCR {wallet}n;DEL wallet", "RPUSH wallet a;LTRIM wallet -1 -1", "LPUSH wallet a", "LPOP wallet", "FLUSHALL"} {
+	// A semicolon joins the commands of a block, and a bar those of a pipeline.
+	for _, removal := range []string{
+		"DEL wallet", "INCR {wallet}n;DEL wallet", "RPUSH wallet a;LTRIM wallet -1 -1", "LPUSH wallet a", "LPOP wallet", "FLUSHALL",
+		"RPUSH wallet a|LTRIM wallet -1 -1", "LLEN wallet|DEL wallet", "XADD wallet MAXLEN 1 * f v",
+	} {
 		p, waiters := parkProvisional(twophase.MostStacked + 2)
 		p.do("RPUSH wallet"+string(bytes.Repeat([]byte(" job"), len(waiters))), nil)
 		var removing *call.Request
-		if removal == "FLUSHALL" {
-			removing = p.pop(removal, nil)
-		} else {
-			removing = p.do(removal, nil)
+		for line := range strings.SplitSeq(removal, "|") {
+			if line == "FLUSHALL" {
+				removing = p.pop(line, nil)
+			} else {
+				removing = p.do(line, removing)
+			}
 		}
 		p.r.host.pass(briefWait)
 		for i, waiter := range waiters {
@@ -209,4 +216,27 @@ func TestElementIsOfferedAgainIfItsPeekerNeverComes(t *testing.T) {
 	p.r.host.pass(peekerPatience)
 	p.r.admission.tickWaiters()
 	p.expectEnded(t, waiter)
+}
+
+func TestWaiterOfASilentGatewayLeavesItsJobToTheNext(t *testing.T) {
+	p, w := parkProvisional(2)
+	w[0].Wait.IsSilent = func() bool { return true }
+	push := p.do("RPUSH wallet job", nil)
+	p.run(8*stepTime, func() {})
+	if w[0].Logged || w[0].Outcome != call.Unavailable || !slices.Contains(p.ended, push) || !slices.Contains(p.ended, w[1]) {
+		t.Errorf("the silent waiter is logged: %t, with the outcome %v, and %d requests have ended", w[0].Logged, w[0].Outcome, len(p.ended))
+	}
+}
+
+func TestWaiterIsServedBeforeADeleteWhateverCameBeforeItsPush(t *testing.T) {
+	for _, write := range []string{
+		"EXPIRE q 60", "PERSIST q", "LTRIM q 0 99", "LREM q 0 job", "DEL q", "RENAME q other", "LMOVE q other LEFT LEFT", "EVAL return 1 q",
+	} {
+		p, w := parkWaiters("BLPOP q 0")
+		removal := p.do("DEL q", p.do("RPUSH q job", p.do(write, nil)))
+		p.run(16*stepTime, func() {})
+		if served := slices.Index(p.ended, w[0]); served < 0 || served > slices.Index(p.ended, removal) {
+			t.Errorf("behind %s, a pushed job is deleted before its waiter has run", write)
+		}
+	}
 }

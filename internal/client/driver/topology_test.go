@@ -1,8 +1,11 @@
 package driver
 
 import (
+	"errors"
 	"slices"
 	"testing"
+
+	"github.com/redis/go-redis/v9"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/testcluster"
@@ -21,7 +24,19 @@ func TestPlainClusterClientKnowsTheBackups(t *testing.T) {
 		t.Fatal(err)
 	}
 	replicas := routes.replicas(routes.partition(clustermap.SlotOf([]byte("board"))))
-	if distinct := slices.Compact(slices.Sorted(slices.Values(replicas[:3]))); len(distinct) != 3 || distinct[0] == "" {
-		t.Fatalf("the replicas are %q, want three", replicas)
+	// A backup is listed at its port for reads, so only its ID shows which node it is.
+	idsAt := func(addresses []string) (ids []string) {
+		for _, address := range addresses {
+			node := redis.NewClient(&redis.Options{Addr: address, ReadTimeout: testcluster.Patience})
+			id, err := node.ClusterMyID(t.Context()).Result()
+			if err := errors.Join(err, node.Close()); err != nil {
+				t.Fatalf("%s: %v", address, err)
+			}
+			ids = append(ids, id)
+		}
+		return slices.Sorted(slices.Values(ids))
+	}
+	if got, want := idsAt(replicas[:3]), idsAt(cluster.Seeds()); !slices.Equal(got, want) {
+		t.Fatalf("the replicas %q are the nodes %q, want %q", replicas, got, want)
 	}
 }

@@ -30,11 +30,14 @@ func (b *fakeBackend) leadAll() (failBack func()) {
 func TestWalkFailsForAClientThatLacksANode(t *testing.T) {
 	for walk, reply := range map[string]string{"SCAN 0": `*["0"`, "KEYS *": "*[]", "DBSIZE": ":0", "FLUSHALL": "+OK"} {
 		f, first := startPlain(t)
-		first.converse("CLUSTER SLOTS", "*", walk, reply)
+		first.converse("CLUSTER SLOTS", "*", walk, reply, "ACL SETUSER informed on >pw +@all ~*", "+OK")
+		informed := f.dial()
+		informed.converse("AUTH informed pw", "+OK", "CLUSTER SLOTS", "*")
 		failBack := f.backend.leadAll()
 		first.converse("CLUSTER SLOTS", "*")
 		failBack()
 		f.letPass(longestRound)
+		informed.converse(walk, reply) // which leaves the refusal to the client that needs it
 		f.dial().converse(walk, "-CLUSTERDOWN", "CLUSTER SLOTS", "*", walk, reply)
 	}
 }

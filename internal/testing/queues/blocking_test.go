@@ -49,7 +49,7 @@ func TestBlockingPops(t *testing.T) {
 		for _, c := range [][]string{
 			{"q", "{q}b", "BLPOP q 0", "BLPOP q {q}b 0"},
 			{"{q}b", "q", "BLPOP {q}b q 0", "BLPOP {q}b q 0"},
-			{"q", "{q}b", "BLPOP q {q}b 0", "BLPOP {q}b 0"},
+			{"q", "{q}b", "BLPOP q {q}b 0", "BLPOP {q}b 0", "BLPOP {q}b q 0"},
 		} {
 			var waiters []*plain
 			for i, pop := range c[2:] {

@@ -91,6 +91,11 @@ func TestBackupAndHistoryRestoreWhole(t *testing.T) {
 			t.Run(source, func(t *testing.T) {
 				cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions - 1, Env: lastingIDs})
 				cluster.MustRun("restore", filepath.Join(dir, source))
+				said := string(cluster.MustRun("restore", "--check", filepath.Join(dir, source)))
+				// Only releases from 0.3 on, which have a history too, cut all partitions at one instant.
+				if strings.Contains(said, "WARNING its partitions are of different instants") != (len(sources) == 1) {
+					t.Errorf("the check said %q", said)
+				}
 				for name, version := range want.check(t, sample.Connect(t, cluster)) {
 					if version <= want.Versions[name] {
 						t.Errorf("key %q has version %d, and had %d", name, version, want.Versions[name])

@@ -1,6 +1,7 @@
 package release
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -43,5 +44,30 @@ func TestUsersSurviveAMixedCluster(t *testing.T) {
 			testcluster.Eventually(t, func() error { return c.Ping(t.Context()).Err() })
 			check(t, c.Close())
 		}
+	}
+}
+
+// Whichever node takes a change stores all the users anew.
+func TestOldNodeKeepsTheRulesThatANewNodeHasStored(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 2, Binary: lastRelease.program(t)})
+	restartAs(cluster, testcluster.Binary(t), cluster.Nodes[0])
+	change := func(node *testcluster.Process, user, rules string) []string {
+		direct := redis.NewClient(&redis.Options{Addr: node.Addr, ReadTimeout: -1})
+		defer direct.Close()
+		check(t, direct.ACLSetUser(t.Context(), user, strings.Fields(rules)...).Err())
+		users, err := direct.ACLList(t.Context()).Result()
+		check(t, err)
+		return users
+	}
+	grant := "on >secret +@" + strings.Join(command.Categories, " +@")
+	for _, spec := range command.All() {
+		if spec.Level <= lastRelease.level {
+			grant += strings.Join(append([]string{" +" + spec.Name}, spec.Subcommands()...), " +"+spec.Name+"|")
+		}
+	}
+	want := change(cluster.Nodes[0], "game", grant)
+	if got := change(cluster.Nodes[1], "other", "on"); got[1] != want[1] {
+		t.Errorf("an old node has rewritten the user as %.200q", got[1])
 	}
 }

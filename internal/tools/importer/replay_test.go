@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -45,6 +47,13 @@ func TestNoFormOfExpiryLeavesAnEarlierOneHeld(t *testing.T) {
 		isHeld := noted == later && strings.Contains(sent, decimal(putOff(later, heldFor))) && !strings.Contains(strings.ToUpper(sent), " EXAT")
 		if s.doubted["k"] != isFetched || isFetched && sent != "" || !isFetched && !isHeld {
 			t.Errorf("%s became %s, with the expiry %d noted and the doubts %v", line, sent, noted, s.doubted)
+		}
+		if isFetched { // the earlier expiry goes when the fetched value, which has none, is put in place
+			const dumpOfV = "\x00\x01v\x0b\x00" + "\x00\x00\x00\x00\x00\x00\x00\x00"
+			err := s.putInPlace(t.Context(), "k", redis.NewStringResult(dumpOfV, nil), redis.NewCmdResult(int64(-1), nil))
+			if err != nil || s.holds.keys["k"] != never || s.isStale("k") {
+				t.Errorf("after %s and a fetch, the expiry %d is noted: %v", line, s.holds.keys["k"], err)
+			}
 		}
 	}
 }
