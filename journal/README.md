@@ -149,6 +149,7 @@ Each page records a design decision: the problem, the options with their numbers
 
 - [simulator](simulator.md): The shipped code runs from a seed, with fakes behind its ports.
 - [fault-tests](fault-tests.md): Real processes are broken under load, and clients' histories are checked.
+- [replaced-tests](replaced-tests.md): A second reading of the tests that 0.5 rewrote, and what it restored.
 - [mixed-features](mixed-features.md): All features run at once against a model, which tries each block at two instants.
 - [benchmark](benchmark.md): The benchmark replays its schedule from a seed to check every answer.
 - [generator-loops](generator-loops.md): Its generator runs the shipped client on event loops.

@@ -64,3 +64,8 @@ A link's first request shows which release the other end has, so no feature leve
 ## What remains
 
 A gateway or Go client of release 0.4 verifies no set, and no process does below level 6.
+
+## Second reader
+
+**"That can't be avoided" holds only while a primary may replace its backups without them.** If a new set needed most of the old to agree, two backups could go on publishing with no primary. A primary that had lost both would stop the channel instead.
+So this is a choice between two stops. It is the same choice as for writes, and it ends in an error and loses nothing, so nothing is reopened.

@@ -261,14 +261,14 @@ func TestLimitOwnerThatFailsInItsLastRoundTripLosesItsJob(t *testing.T) {
 }
 
 // The backups have heard the same as if the gateway had answered again.
-func TestLimitGatewayThatFailsBetweenItsAnswersLosesItsJobIfItsPrimaryDies(t *testing.T) {
+func TestOpenBugGatewayThatFailsBetweenItsAnswersLosesItsJobIfItsPrimaryDies(t *testing.T) {
 	p := newSuccessor()
 	_, accept := p.popByGateway()
 	p.expectEnded(t)
 	(*accept)()
 	p.expectEnded(t)
 	p.succeed(true)
-	knownbug.ExpectLimit(t, p.lossOfAJob("no primary released the reply"))
+	knownbug.Expect(t, "Q2", p.lossOfAJob("no primary released the reply"))
 }
 
 // What the backups have heard is only in their memory.

@@ -33,3 +33,7 @@ A script's client still gets `UNKNOWN` in an outage, but the script is then with
 Nor was a way for other writes to stack on a pop, without which a deep pipeline that mixes them takes a commit for each pop. None of these is proved impossible.
 
 **Tests.** `TestEachJobIsReceivedOrRemains`, `TestGatewayAsksForATakeInDoubtWhileItsClientCanWait`, `TestPopInDoubtIsAskedForBeyondTheTimeout`, `TestLongPopOutlastsOutages`, `TestPopThatComesInAnOutageRemovesNothing`, `driver/check_test.go`.
+
+## Second reader
+
+This page claims no limit, and rightly: the pops that stay final are listed as an open bug. [Q2](Q2.md#second-reader) has the verdict on the two proofs.

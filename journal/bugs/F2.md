@@ -42,3 +42,8 @@ The only way out is that no partition ever changes the node that answers for it.
 
 **Tests.** `TestWalkMissesNoPartitionThatMovesBetweenTwoNodesTurns`, `TestWalkNoticesAPartitionThatCameAndWent`, `TestWalkNoticesAPartitionThatLeftDuringARestart`, `TestWalkNoticesAPartitionThatLeftBeforeARestart`, `TestSavedMapKeepsThePartitionsThatTheNodeHasLost`,
 `TestScanFailsOnceAPartitionHasMovedBetweenOtherNodes`, and on real processes `TestScanNodeByNodeFindsAPartitionThatMovesToANodeThatIsDone`. `TestOpenBugLongWalkMissesAPartitionThatMoves` shows what remains.
+
+## Second reader
+
+**The proof overlooks the address.** A gets the same bytes in both runs only if the client reaches it at the same port. If `CLUSTER SLOTS` named another port for each assignment of partitions, the port would say which map a walk goes by.
+A node could then answer for its share of that map, or refuse, with no timer. This needs a range of open ports, and a client that fetches the slots in mid-walk must start again. It was not built, and may not be worth it. The bug is rightly still listed as open.

@@ -106,3 +106,9 @@ But Y needs all of that range below the next minute's, and versions must stay be
 | Let a recovery go by the partition's own time | It helps only if the cluster has measured the step, which a reboot hides. And it would not pass a restore that followed a true step |
 
 **Test.** `TestLimitRestoreStartsBelowARecoveryUnderClocksAhead`.
+
+## Second reader
+
+**The proof holds only where no trace of the first history is left,** but the guarantees claimed it for every restore and recovery. Two traces are common.
+An archive that ran on holds the later versions, as this page admits. And marks outlast a rollback of the folders, and already record recoveries, so they could record the version at which each began.
+Starting above either is exact, and harms no run with right clocks. That it covers only some runs does not make those impossible to fix. **They are open again,** with no test, and the limit is now for the rest.

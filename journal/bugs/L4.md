@@ -20,3 +20,8 @@ A random epoch was rejected: it is lower than the first one half of the time, an
 Both histories still share a generation. If a folder of the first ever followed a leader of the second, `refuseToCutCommitted` would panic, where it should ask for a snapshot. That has not been tried.
 
 **Tests.** `TestTwoRecoveriesFromTheSameFoldersShareNoHistory`, `TestSecondRecoveryFromOneStatePassesTheEpochsOfTheFirst` and `TestChainsGoOnOnlyInTheHistoryThatTheyFollow`.
+
+## Second reader
+
+**The limit is wider than its proof.** [That proof](L11.md#wrong-clocks-a-limit) rests on versions being ordered and below 2⁵³. What must tell two histories apart needs neither: it can compare a random era, as the archive does.
+So epochs that repeat under rolled-back clocks need not mislead anything. By this page, a resumed backup still goes by positions, and a folder of the first history may panic under a leader of the second. **Both are open,** and neither was tried.

@@ -64,3 +64,11 @@ Only the operator can tell, and does so by deleting the former folders. A comman
 Having the moved controllers call their former addresses was rejected. It works only while both clusters run, and would let a drill stop the live one.
 
 **Test.** `TestLimitFoldersLeftOnFormerMachinesPassForWhole`.
+
+## Second reader
+
+**The proof for a move to other machines holds,** and so does that for other controllers and another secret.
+
+**One row of the guarantees had no proof:** all folders are replaced by copies that have since run as another cluster. The machine's marks are still there, so this need not look like a restart.
+It passes only because a mark is a length, and the copy's log has grown as long. A random number drawn at each start, and kept in both log and mark, would show that the copy has branched off.
+**That is open again,** with no test. It stays a limit only if the marks are lost or rolled back too.

@@ -45,4 +45,13 @@ In each case the last step has the same inputs in X as in Y, since every machine
 The first two also rest on X's writes being allowed: a forced recovery must work with one machine left, and two machines of five must serve once they are given a third or told to do without.
 In the third the 5 s are a choice. Any threshold leaves the rollbacks that are shorter, and with none every failover in which two machines are missing would wait for an operator. If the nodes' clocks are rolled back too, no length shows.
 
-**Tests.** `TestLimitRecoveryThatNobodyPresentSawIsForgotten`, `TestLimitUnnoticedRollbackForgetsThatFiveCopiesBecameThree` and `TestLimitUnnoticedRollbackOfFiveCopiesForgetsANewNode`. The third case has none.
+**Tests.** `TestLimitRecoveryThatNobodyPresentSawIsForgotten`, `TestOpenBugUnnoticedRollbackForgetsThatFiveCopiesBecameThree` and `TestOpenBugUnnoticedRollbackOfFiveCopiesForgetsANewNode`. The third case has none.
+
+## Second reader
+
+**A forgotten recovery: the proof holds.** An operator has accepted a loss there, and a recovery must work with one machine.
+
+**Five copies: this is a choice, and not a limit.** X needs a partition to go on by itself with only two machines of the old five aware of it. Five copies promise nothing of the kind.
+If a new set took no write until three of the old five had saved it, or a recovery was forced, any three that start would include a witness. That trades a wait after a third fault for acknowledged writes. **It is open again.**
+
+**A rollback with memory: the proof holds for some threshold,** if a partition must fail over whatever other machines are down. It does not show that 5 s is the least, and it has no test.

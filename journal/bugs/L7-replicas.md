@@ -56,3 +56,8 @@ The first proof does not cover a peer that had heard the holders' marks, and the
 A mark that comes after the holders' registrations, but before their partition goes on, could still be used, and is not. That would only move the deadline, by the time of one failover.
 
 **Tests.** The scenario `peer_that_knows_of_a_rollback_of_both_holders_restarts`, and `TestPeerThatHasRestartedExposesARollbackOfBothHolders` on real processes.
+
+## Second reader
+
+**Both proofs hold.** P2 is stated more widely than the guarantees, under which two crashes can stop a partition. But the proofs need it only for a power cut after which every machine starts.
+The 750 ms and 2 s in the guarantees are choices: the proof shows that some such window exists, and not how long it is. The same goes for a mark that arrives just after the holders have registered.

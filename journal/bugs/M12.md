@@ -27,3 +27,9 @@ Each waiter searched for the primary by itself. One had reached it, while a long
 Under the same 87 cuts on five copies, a checker saw 9 swaps before and none after. Waiters of RESP2 and RESP3 have separate lines, and those beyond 8,192 have none.
 
 **Tests.** `TestWaitersOfSiblingsReturnInOrderOnOneLink`, `replica/gathering_test.go`, and `TestBlockingPops`, "a block that fills two lists serves the longest waiters".
+
+## Second reader
+
+**The [proof](../waiter-order.md#two-limits) holds for a failover, but the guarantees claimed it for a move too.** It shows that a waiter is passed if its gateway is silent for long enough.
+In a planned move nobody is silent. The old primary knows its line, and still has each gateway's link. It could hand the line over, and a waiter would keep its place until its gateway fell silent, as at any other time.
+As it is, a waiter can be passed with no fault at all. **That part is open again,** with no test.

@@ -22,7 +22,7 @@ It found one fault. The gateway's silence was summed over both questions, so one
 
 1. *The owner fails just before its write* (`TestLimitOwnerThatFailsInItsLastRoundTripLosesItsJob`). Take a run in which the owner writes the reply and dies at once, before it sends anything more. In a second run it dies just before that write.
    The survivors have seen the same in both. The first forbids them to withdraw the pop, so they run it in the second too. The owner can't write on its own say, since a withdrawal might cross the write. So it needs an answer to its last message, and the window is a round trip.
-2. *The owner fails a little earlier, and the primary dies too* (`TestLimitGatewayThatFailsBetweenItsAnswersLosesItsJobIfItsPrimaryDies`). The backups may withdraw a pop only if they know that no reply has left, so they must have been told otherwise before one does.
+2. *The owner fails a little earlier, and the primary dies too* (`TestOpenBugGatewayThatFailsBetweenItsAnswersLosesItsJobIfItsPrimaryDies`). The backups may withdraw a pop only if they know that no reply has left, so they must have been told otherwise before one does.
    Once they have, a run in which the primary then released the reply and one in which it did not look the same to them. Telling them takes a round trip, which comes before the one above.
 
 The proofs say nothing of how many jobs are in the window. That is the rate of pops times the window, so it [grew with the rate](../pops-released-together.md#what-it-costs-in-safety).
@@ -43,3 +43,12 @@ With it, a black-box checker lost 5 jobs in 115 mixed faults on three and five c
 
 **Tests.** `TestEachJobIsReceivedOrRemains`, `TestFrozenGatewayKeepsNoJob`, `TestJobRemainsIfItsOwnerIsKilledBeforeTheCommit`, `TestJobRemainsIfItsGatewayIsSilentAndItsPrimaryDies`, `replica/offers_test.go`.
 The simulator sends no provisional takes, so it says nothing of these fixes.
+
+## Second reader
+
+**The first proof holds, for one element of a key.** A server that releases one reply at a time loses no more. The other seven are the price of releasing a stack together, so "no server can save" them was too wide.
+
+**The second proof fails.** It assumes that the primary tells the backups, in a round trip before the owner's last. The owner could send its last message to the primary and the backups at once, and write when the primary and a quorum have answered.
+A successor then runs only the pops whose owner has sent that message. That is the first proof's window, whether or not the primary dies. It costs the owner a request to each backup, and was not built.
+
+**Both parts are open again.** Only the second has a test.

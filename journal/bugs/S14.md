@@ -34,3 +34,7 @@ So a fix exists only at the price of errors for correct programs on a sound netw
 **No promise is broken.** Every `OK` was true when it was sent, and the late change is one that an authorised client sent once, and that runs once. Valkey does the same.
 
 **Tests.** `TestChangeThatWaitedAtAPausedServerDoesNotOutliveItsClient` and `TestDelayedChangeThatNamesAnEditionUndoesNoLaterOne`.
+
+## Second reader
+
+**The proof holds.** It needs only that the network may delay a command and the hang-up behind it, and that a command which is sent once must work. The limit in the guarantees claims no more. Every exact fix needs a word from the client, which is what `TALLOW IFUSERS` is.

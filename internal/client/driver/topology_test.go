@@ -24,7 +24,7 @@ func TestPlainClusterClientKnowsTheBackups(t *testing.T) {
 		t.Fatal(err)
 	}
 	replicas := routes.replicas(routes.partition(clustermap.SlotOf([]byte("board"))))
-	// A backup is listed at its port for reads, so only its ID shows which node it is.
+	// A backup is listed at its port for reads, so only the start of its ID shows which node it is.
 	idsAt := func(addresses []string) (ids []string) {
 		for _, address := range addresses {
 			node := redis.NewClient(&redis.Options{Addr: address, ReadTimeout: testcluster.Patience})
@@ -32,7 +32,7 @@ func TestPlainClusterClientKnowsTheBackups(t *testing.T) {
 			if err := errors.Join(err, node.Close()); err != nil {
 				t.Fatalf("%s: %v", address, err)
 			}
-			ids = append(ids, id)
+			ids = append(ids, id[:8])
 		}
 		return slices.Sorted(slices.Values(ids))
 	}

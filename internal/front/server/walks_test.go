@@ -8,6 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/users"
+	"lanternfall.example/tallow/internal/proto/acl"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/knownbug"
@@ -28,9 +31,19 @@ func (b *fakeBackend) leadAll() (failBack func()) {
 
 // The client fetches the slots on one connection, and walks on another.
 func TestWalkFailsForAClientThatLacksANode(t *testing.T) {
+	table, err := acl.Table{}.Decode(clustermap.Users{})
+	must(t, err)
+	must(t, table.Set("informed", []string{"on", ">pw", "+@all", "~*"}, ""))
+	edition := users.Edition{Users: table.Encode(), Era: 1}
+	edition.Changed = 1
 	for walk, reply := range map[string]string{"SCAN 0": `*["0"`, "KEYS *": "*[]", "DBSIZE": ":0", "FLUSHALL": "+OK"} {
-		f, first := startPlain(t)
-		first.converse("CLUSTER SLOTS", "*", walk, reply, "ACL SETUSER informed on >pw +@all ~*", "+OK")
+		directory := users.NewDirectory("")
+		_, err := directory.Adopt(edition, true)
+		must(t, err)
+		directory.Renew(time.Now().Add(time.Hour))
+		f := start(t, variants[0], conn.Config{Users: directory}, newFakeBackend())
+		first := f.dial()
+		first.converse("CLUSTER SLOTS", "*", walk, reply)
 		informed := f.dial()
 		informed.converse("AUTH informed pw", "+OK", "CLUSTER SLOTS", "*")
 		failBack := f.backend.leadAll()

@@ -27,8 +27,8 @@ func TestLimitRecoveryThatNobodyPresentSawIsForgotten(t *testing.T) {
 	knownbug.ExpectLimit(t, symptomOf(t, lostWrite, fourMachines, func(s script) { s.forgetRecovery(oldStore, s.removeD()) }))
 }
 
-func TestLimitUnnoticedRollbackForgetsThatFiveCopiesBecameThree(t *testing.T) {
-	knownbug.ExpectLimit(t, symptomOf(t, lostWrite, fiveCopies, func(s script) { s.forgetFewerCopies(oldStore) }))
+func TestOpenBugUnnoticedRollbackForgetsThatFiveCopiesBecameThree(t *testing.T) {
+	expectOpenBug(t, "L7", lostWrite, fiveCopies, func(s script) { s.forgetFewerCopies(oldStore) })
 }
 
 // It can't without losing writes, as the scenario rebuild_knows_nothing_of_a_new_node shows.
@@ -41,8 +41,8 @@ func TestOpenBugNewNodeRevivesNoPartitionOnItsLastMachine(t *testing.T) {
 	})
 }
 
-func TestLimitUnnoticedRollbackOfFiveCopiesForgetsANewNode(t *testing.T) {
-	knownbug.ExpectLimit(t, symptomOf(t, lostWrite, sixMachines, func(s script) { s.forgetSixthNode(oldStore) }))
+func TestOpenBugUnnoticedRollbackOfFiveCopiesForgetsANewNode(t *testing.T) {
+	expectOpenBug(t, "L7", lostWrite, sixMachines, func(s script) { s.forgetSixthNode(oldStore) })
 }
 
 // The map that b takes from the old controllers has the highest version, and lacks the folder with which c rejoined the set.

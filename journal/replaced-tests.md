@@ -1,0 +1,42 @@
+# Replaced tests
+
+A test may be replaced only by one as strict. This is a second reading of those that changed with their code after 3d04c8fa, by their diffs. [contract](contract.md) covers the rest of `internal/front`.
+
+## Weaker, and now restored
+
+| test | what it had lost | now |
+| --- | --- | --- |
+| `TestPlainClusterClientKnowsTheBackups` | Any three different strings passed for the replicas | Each address is dialled, and they must be the three nodes |
+| `TestWalkFailsForAClientThatLacksANode` | No informed client walked beside the stale one | One of another user is served, and does not use up the refusal |
+| `TestAFrozenHubIsOwedLittle` | The frozen hub was only ever a backup | It is also the primary, with a failover |
+| `TestNoFormOfExpiryLeavesAnEarlierOneHeld` | For a key that is fetched, nothing checked what its name says | The earlier expiry must be gone after the fetch |
+| The release test of backups | Nothing checked the warning for a backup of different instants | `TestBackupAndHistoryRestoreWhole` wants it for those of 0.1 and 0.2, and no others |
+| The release tests of users | No old node rewrote what a new one had stored | `TestOldNodeKeepsTheRulesThatANewNodeHasStored` |
+| `TestNoWayToRemovePassesWokenWaiters` | Removals behind a push or a read of their pipeline, and a trimming `XADD` | All three are back |
+| `TestLongLineMakesNoTakeFinalForASilentGateway` | It went with the long line, and left no unit test of a silent gateway's waiter | `TestWaiterOfASilentGatewayLeavesItsJobToTheNext` |
+| `TestWaiterFollowsAPushBehindAWriteThatCreatesNothing`, and M37's test | Only random scenes covered them, and only beside Valkey | `TestWaiterIsServedBeforeADeleteWhateverCameBeforeItsPush` |
+| `TestBlockingPops`, a block that fills two lists | A scene's third waiter | It is back. The other change follows Valkey's order |
+
+The code passed all of these as it was.
+
+## Weaker, because the behaviour changed
+
+| test | verdict |
+| --- | --- |
+| The adapters' "stopped as it is applied" | Only the Go client keeps the pipeline's scene, and the others use a `STRICT` block. That is one of the contract's three losses. No test now shows what an adapter's plain pipeline gets |
+| The gathering's tests | The mechanism is gone. `TestWaitersThatReturnStandByWhenTheyBegan` covers waiters that return before the push. None covers those that return to an element, which is [an open bug](bugs/M12.md#second-reader) in a move |
+| `TestSubscriptionsOutlastAFrozenNode`, `TestASubscriberOutlastsEachHubInTurn`, `eachFault` | They no longer publish with no primary, [by choice](message-majorities.md#second-reader). The order and counts that they assert are the same. `eachFault` has three more faults, and `TestBackupsAlonePublishNothingAndKeepNoSubscriber` has the old scene |
+| `TestNoPushRunsBehindAScriptThatALimitStops`, and a scene of `TestResentScriptsAndStoredRefusals` | They were weaker with no licence from the contract, and go with the stop behind a script: see [contract](contract.md) |
+| L67's test | It allows the gateway time to hear of the flush, which is the limit on that page. It adds a script across slots, and `TestFlushEndsOnceTheGatewaysHaveEmptiedTheirCaches` is for the wait |
+
+## As strict, or stricter
+
+| test | why |
+| --- | --- |
+| L61's | It reads back each key, alone and in a block |
+| L29's | No library may get an error, where some could |
+| The adapters under redis-py 8 | Under 7.4 they assert what they did. Under 8 a stalled write may be sent again, and must still count once. CI installs only 7.4, so it never runs that branch |
+| The release tests of mended hashes | They restart all at once, as an upgrade from 0.3 must. They assert the same, and that the primary stays |
+| The pops' lines and stacks in `internal/serve` | Those that wanted a pop made final now want the opposite. The others start from a full stack, and assert the same order |
+| `TestSuccessorWithdrawsATakeOnlyIfNoQuorumCanHaveHeardOfItsRelease` | It keeps its eight cases, but stops at the decision. `TestTakeOfASilentGatewayIsWithdrawnIfItsPrimaryDies` follows that to the lock |
+| The two tests of a cut (T32) | An expected failure became two assertions |
