@@ -73,12 +73,8 @@ It does not cover tagged connections, requests that arrive in pieces, or `front/
 
 ## A script behind a script
 
-This is a fourth protection that 0.4 gave and users lose. A script that a limit stops as it is applied stops every later write of its pipeline, except scripts of its partition, which are in the log already. `TALLOW PIPELINE` does not help.
-
-| way to stop those too | why not |
-| --- | --- |
-| Stop the log, as level 5 does | It delays every client of the partition, and [doubled or skipped their writes](bugs/L51.md) |
-| Have each script wait for the one before it | 2,000 pipelined scripts took 3.4 s in place of 0.04 s, and so would outlast their client |
+A script that meets a limit [still stops the log](bugs/L12.md). That was removed along with the push's wait, and put back: without it the next script of the pipeline ran, against the fifth rule.
+To have each script wait for the one before it would need no stop, but 2,000 pipelined scripts then took 3.4 s in place of 0.04 s.
 
 ## Size and cost
 
@@ -118,7 +114,6 @@ The machine was too crowded to compare CPU time. These are the statements that `
 | Tests of refusals at a full partition, in `front/server` | The same with request IDs, and `TestOverloadDelaysAClientWithoutIDsAndRefusesItNothing` |
 | Two tests of a write that is dropped after 150 ms and a hang-up | The same after 0.9 s, and `TestWriteOfAClientThatHasLeftRunsButItsPopDoesNot` |
 | `TestPushIsNotSubmittedUntilTheWriteBeforeItInItsPartitionHasRun` | `TestPushSharesACommitWithTheWriteBeforeItInItsPartition`, `TestPushDoesNotPassAWriteThatFindsNoDiskSpace` |
-| `TestNothingRunsBehindAScriptThatALimitStops`, `TestScriptThatKeepsMeetingALimitStopsTheLogOnce`, and one scene of `TestResentScriptsAndStoredRefusals` | **Weaker**, and they demanded no guess: a push or `INCR` behind the script in place of [a second script](#a-script-behind-a-script), and `TestScriptThatMeetsALimitStopsTheLogOnlyAtLevel5` |
 | `TestOpenBugUpdatesOfManyColdBoardsEndInDoubt`, and the test of L68, which passed whatever happened | Gone. [D31](bugs/D31.md) is a stated limit |
 
 ### A second reading
@@ -130,7 +125,7 @@ Someone who wrote none of this compared each of those tests with its replacement
 | `TestAMessageFollowsRedirectsOnlyToOneNode` | It demanded no guess. The simulator has one node to redirect to, and passed with the rule removed. Restored in `pipeline/scenes_test.go` |
 | `TestTimeoutEndsTheRestOfItsPipelineSoon`, `TestTimeoutSparesALaterCallerOnTheSameConnection` | Likewise. The simulator allows each reply a whole timeout, so it passed when a timeout ended nothing else. Both are restored there, with `TestEachReplyRenewsTheTimeout` |
 | `TestPlainWritesOutwaitASlowFailover` | It had no successor, and no test raised the timeout of a real process. `TestPlainWriteOutwaitsASlowFailoverIfItsTimeoutIsRaised` does |
-| `TestNothingRunsBehindAScriptThatALimitStops` | Its replacement is weaker, and the old one demanded no guess. A second script now runs behind the stopped one, in 799 of 800 tries, where 0.4.0 refused it. The manual lists this as a limit. To wait would cost each script of a pipeline a commit |
+| `TestNothingRunsBehindAScriptThatALimitStops` | It demanded no guess, and its replacement was weaker: a second script ran behind the stopped one in 799 of 800 tries. Restored, with [its mechanism](#a-script-behind-a-script) |
 
 Raw connections were also checked against the rules, at nodes and gateways, with and without TLS, through kills, pauses and moves. In five million commands none was lost, doubled, out of order, or refused although it ran.
 Directed scenes found [a needless refusal](bugs/leftover-preflight.md) and [a late write](bugs/late-cancel.md). They also showed two costs of rule 2, with no fault:

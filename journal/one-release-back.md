@@ -40,7 +40,7 @@ One commit was written while level 5 was thought to be unreleased. Reading its w
 | --- | --- | --- |
 | A pop could not join a stack with a new key | Replicas would diverge | Level 5 stacks as 0.4.0 did |
 | A `NOSCRIPT` was stored under another name | Replicas would diverge | From level 6 |
-| A resent script's refusal stopped the log | Replicas would diverge | Removed, since no refusal stops the log at level 6 |
+| A resent script's refusal stopped the log | Replicas would diverge | It does so only from level 6 |
 | Releases of pops carried exceptions, under the old kinds of message | Each side would drop the other's frames | New kinds, sent from level 6 |
 | `WRITEVERSION` followed the rules of `VERSION` | A user of 0.4.0 whose rules name it lost all rights | Taken back. Only commands of level 6 can't be named |
 | An archive's cut named its open pops | 0.4.0 would ignore the names | From level 6 |

@@ -46,7 +46,6 @@ Two rules that a change can break without any compiler error: every path that wr
 | --- | --- |
 | Overloaded by deep pipelines on thousands of cold boards, a gateway served about 18,000 updates where release 0.2 served 28,700, and gave 23 to 31 `UNKNOWN` | [D31](bugs/D31.md), `pipeline/replies.go` |
 | The contract for clients without IDs has a few inexact edges, and its simulator leaves out tagged connections and requests that come in pieces | [The contract](contract.md#what-is-not-exact) |
-| A script runs behind another of its partition that a limit stops, which release 0.4 prevented | [Two rejected ways](contract.md#a-script-behind-a-script). An entry could name the one that it must not pass |
 | A pipeline of `HSET`, `SADD` and `LPUSH` through the gateway takes three commits. A push keeps no order with an earlier push in another partition | [Shared links](shared-links.md), `pipeline/order.go` |
 | ioredis and node-redis see no backups in `CLUSTER SLOTS`. Nor do most clients under TLS, if nodes have IPv4 addresses | [Backup reads](backup-reads.md#listing-the-backups) |
 | Each entry carries its script, so one of 20 KB runs at a fifth of Valkey's rate. The cache of scripts is outside the memory budget | [Scripts](scripts.md) |

@@ -7,7 +7,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// A script that lacks an answer stops the log, so that the writes of its pipeline can't pass it, and that delays every
+// A script that lacks an answer or meets a limit stops the log, so that the writes of its pipeline can't pass it, and that delays every
 // client. So the primary fences the next calls of such a script: it keeps whatever is pipelined behind each out of the
 // log until it has been applied. A fenced call can then start again without a stop. See [command.Call.IsFenced].
 
@@ -90,10 +90,15 @@ func (a *admission) followsFenced(p *pending) bool {
 }
 
 // lowerFences is called for each applied entry. It forgets the fenced entries up to there, and counts a call that needed
-// no second run.
+// no second run. A script that has met a limit raises its fence instead, and holds back what follows it.
 func (a *admission) lowerFences(c *runningCall) {
 	for a.gate != nil && len(a.gate.fenced) > 0 && a.gate.fenced[0].seq <= a.replica.Applied() {
 		a.gate.fenced = a.gate.fenced[1:]
+	}
+	if c.Request != nil && c.Reply.MetLimit {
+		c.NoteRefusal()
+		a.raiseFence(c.call)
+		return
 	}
 	if c.Request == nil || len(a.fences) == 0 || c.Lookup == nil || c.Lookup.Runs != 0 {
 		return

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/call"
@@ -10,10 +11,10 @@ import (
 	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
-// In a fencingPrimary's Machine, a script asks about a channel that is named after a counter.
+// In a fencingPrimary's Machine, a script meets a limit, or else asks about a channel that is named after a counter.
 type fencingPrimary struct {
 	*testPrimary
-	stopped               bool
+	meetsLimit, stopped   bool
 	stops, counter, plain int
 	// asked has what the hubs have yet to answer.
 	asked []func()
@@ -73,6 +74,9 @@ func (p *fencingPrimary) Apply(_ clustermap.PartitionID, _ *call.Entry, c *call.
 }
 
 func (p *fencingPrimary) runScript(c *call.Call, reply *call.Reply) call.Progress {
+	if reply.MetLimit = p.meetsLimit; p.meetsLimit {
+		return call.Stopped
+	}
 	question := command.Question{Name: fmt.Sprint(p.counter)}
 	for known := range c.Inputs.Extended(nil).Answers.All() {
 		if known == question {
@@ -106,6 +110,16 @@ func (p *fencingPrimary) send(request *call.Request, words ...string) *call.Requ
 	p.r.host.startPeriod(p.r.host.tuning.FlushTime)
 	p.r.host.Submit(request)
 	return request
+}
+
+func TestScriptThatKeepsMeetingALimitStopsTheLogOnce(t *testing.T) {
+	p := newFencingPrimary()
+	p.meetsLimit = true
+	followers := p.sendPairs(50)
+	p.run(200*stepTime, func() {})
+	if passed := slices.ContainsFunc(followers, func(r *call.Request) bool { return r.Outcome != call.OutOfTurn }); passed || p.stops != 1 {
+		t.Errorf("the log stopped %d times, and %d writes ran behind their scripts", p.stops, p.plain)
+	}
 }
 
 func TestRivalsForACounterTakeTurnsAndStopTheLogOnce(t *testing.T) {

@@ -72,7 +72,7 @@ func (a *admission) restartOverGrant(c *runningCall) {
 	}
 }
 
-// restartBehindRefusal follows an entry whose refusal has stopped the partition: a resend, or at Level5 a script.
+// restartBehindRefusal follows an entry whose refusal has stopped the partition: a resend, or a script.
 // Of the writes that are skipped, those that were declared to follow it are refused, and the others are logged again.
 func (a *admission) restartBehindRefusal(c *runningCall) {
 	if c.Request != nil && c.Declared {

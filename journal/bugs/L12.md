@@ -1,6 +1,6 @@
 # L12: a push or script ran although a limit had stopped the write before it
 
-**The mechanism is gone.** A push does not wait within its partition, and a refused script stops the log only at level 5, or [as a resend](late-first-attempt.md). See [the contract](../contract.md).
+**Half of the fix is gone.** A push no longer waits within its partition: see [the contract](../contract.md). A script that meets a limit still stops the log.
 
 **Found by** the review of c65b260. It also noted (V9) that a script's `OOM` refused the writes behind it, while the manual said that a write's stops nothing.
 

@@ -1,7 +1,5 @@
 # L51, L52: one client's refused script made other clients' writes run twice
 
-**The mechanism is gone.** A push does not wait within its partition, and a refused script stops the log only at level 5. See [the contract](../contract.md).
-
 **Found by** a tester. Both came with the fix of [L12](L12.md), so no release has them.
 
 **How it showed.** With no fault, 293 of 6,105 increments at a node counted twice, while another client sent `EVALSHA` of an unknown script. A script's `OOM` did the same.

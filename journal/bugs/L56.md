@@ -1,7 +1,5 @@
 # L56: after a failover, a backup skipped all later writes
 
-**The mechanism is gone.** A push does not wait within its partition, and a refused script stops the log only at level 5. See [the contract](../contract.md).
-
 **Found by** the tester of [L51](L51.md)'s fix, which caused it. No release has it.
 
 **How it showed.** Scripts under `ONCE` got `OOM` on a full board, and the primary paused. One backup then had 4,177 of 8,225 acknowledged increments, under `HEALTHY`.

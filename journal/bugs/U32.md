@@ -1,7 +1,5 @@
 # U32: a delete behind a stopped script gets `OOM` on empty disks
 
-**The mechanism is gone.** A push does not wait within its partition, and a refused script stops the log only at level 5. See [the contract](../contract.md).
-
 **Found by** a tester of the claims of [D54](D54.md). It was never released.
 
 **How it showed.** One client's scripts kept meeting a limit, while six others sent `DEL`, `ZREM` and `LPOP` to the partition. After eight such scripts, five of those writes had got `OOM a disk of the partition has no room for the result`.

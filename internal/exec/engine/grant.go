@@ -2,6 +2,7 @@ package engine
 
 import (
 	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -85,4 +86,19 @@ func (x *execution) stopBehindRefusal() {
 	grant := *x.grant()
 	x.stopped, grant.StoppedAt = true, x.entry.Seq
 	x.setGrant(grant)
+}
+
+// stopBehindScript stops the partition after a script that has met a limit, unless that is fenced. The scripts that were
+// pipelined behind it are in the log already. They are thus skipped, and the primary refuses them instead of logging them again.
+func (x *execution) stopBehindScript(c *call.Call) {
+	isScript := c.Writes && x.call.Step == nil && !c.IsBlock && c.Commands[0].IsWritingScript()
+	if !isScript || !x.grant().Given || x.scope.Level() < sinceLimitsStopScripts {
+		return
+	}
+	if x.reply != nil {
+		x.reply.MetLimit = true
+	}
+	if !c.IsFenced() {
+		x.stopBehindRefusal()
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"lanternfall.example/tallow/internal/data/values"
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -45,6 +44,8 @@ const (
 	sinceReadsCannotPublish = clustermap.Level5
 	// A script's steps and replies do not count toward the limits of its call.
 	sinceScriptsShareLimits = clustermap.Level5
+	// The writes in the log behind a script run even if that meets a limit.
+	sinceLimitsStopScripts = clustermap.Level5
 	// A NOSCRIPT is stored like any refusal, so a resend with the script's text gets it too.
 	sinceNoscriptIsApart = clustermap.Level6
 	// The writes in the log behind a resend run even if that is refused.
@@ -70,15 +71,6 @@ func noteLevelsLeft(p *values.Partition, tx *values.Tx, next *clustermap.Setting
 func (x *execution) confirmStop() {
 	if x.overGrant && x.tx.Settings().DiskGrant.StoppedAt == 0 {
 		x.overGrant, x.metLock = false, x.reply != nil
-	}
-}
-
-// stopBehindScript applies a rule that only Level5 has: a script that meets a limit stops its partition, unless it is fenced.
-// The writes behind it in the log are skipped, and the primary logs them again. At other levels the refusal is an ordinary reply.
-func (x *execution) stopBehindScript(c *call.Call) {
-	isScript := c.Writes && x.call.Step == nil && !c.IsBlock && c.Commands[0].IsWritingScript()
-	if isScript && x.grant().Given && x.scope.Level() == clustermap.Level5 && !c.IsFenced() {
-		x.stopBehindRefusal()
 	}
 }
 

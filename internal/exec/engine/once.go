@@ -89,7 +89,8 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 		if outcome, stored, err = x.earlierRefusal(c, requests[0], now); err != nil {
 			return err
 		}
-		if outcome == idtable.Stored {
+		if outcome == idtable.Stored && x.scope.Level() >= sinceRefusedResendsStop {
+			x.stopBehindScript(c) // what the lost attempt held back has been resent too
 			x.stopBehindResend(c)
 		}
 	}

@@ -26,10 +26,10 @@ func TestAStopIsReportedOnlyIfLaterWritesAreSkipped(t *testing.T) {
 	}
 }
 
-func TestScriptThatMeetsALimitStopsTheLogOnlyAtLevel5(t *testing.T) {
+func TestScriptThatMeetsALimitStopsTheLogFromLevel5(t *testing.T) {
 	for level := clustermap.Level4; level <= clustermap.NewestLevel; level++ {
 		n, progress, exists := newSteppingNodeAt(t, level), call.Finished, ":1"
-		if level == clustermap.Level5 {
+		if level >= clustermap.Level5 {
 			progress, exists = call.Stopped, ":0"
 		}
 		if got := n.progressOf("EVAL redis.call('set','k',('x'):rep(2^30)) 1 k"); got != progress {
@@ -48,7 +48,7 @@ func TestFencedScriptStopsNothing(t *testing.T) {
 		for range 2 { // its request ID stays free
 			var reply call.Reply
 			n.apply(n.nextEntry((&command.ScriptInputs{Fenced: true}).AppendTo(cmd.AppendPayload(nil))), &reply)
-			if reply.PutOff != isPutOff {
+			if reply.PutOff != isPutOff || reply.MetLimit == isPutOff {
 				t.Errorf("%s: the reply is %+v", script, reply)
 			}
 		}

@@ -169,6 +169,8 @@ type Reply struct {
 	WaitsAgain bool
 	// PutOff says that a fenced call has done nothing. It must wait for the answers to its Inquiry, or for the verdicts on the pops before it.
 	PutOff bool
+	// MetLimit says that this is a script's refusal, which its connection's later requests must not pass.
+	MetLimit bool
 	// Sequel is set for a blocking read that has found nothing. It is the payload that finds what is added from then on.
 	Sequel []byte
 	// Span is set for a block that only reads.

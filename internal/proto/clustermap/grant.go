@@ -9,7 +9,7 @@ type DiskGrant struct {
 	Given bool
 	// Growth is for calls that may add data, and Spare for the others. Every call draws on both.
 	Growth, Spare int64
-	// StoppedAt is the entry that has exceeded the grant, or at Level5 a script that has met a limit, or zero. No write
+	// StoppedAt is the entry that has exceeded the grant, or from Level5 a script that has met a limit, or zero. No write
 	// runs after that entry, until a grant that names it here.
 	StoppedAt Seq
 }

@@ -29,7 +29,7 @@ type Taking struct {
 	// MayOutgrow says that the call returns data, and may be refused for its size as late as when it runs.
 	MayOutgrow bool
 	// IsScript says that the call is one script that may write. Such calls do not wait for each other's replies, though
-	// each MayOutgrow: a pipeline of them would take a commit for each. So one may run behind another that meets a limit as it is applied.
+	// each MayOutgrow: a pipeline of them would take a commit for each. One that meets a limit stops those behind it in the log instead.
 	IsScript bool
 	// removes says that the data is then nowhere else, and reachesOut that the call may do more than a lock on its keys can hold back.
 	removes, reachesOut bool

@@ -15,7 +15,7 @@ import (
 )
 
 // The limit is met only as the script's entry is applied.
-func TestNoPushRunsBehindAScriptThatALimitStops(t *testing.T) {
+func TestNothingRunsBehindAScriptThatALimitStops(t *testing.T) {
 	t.Parallel()
 	const pushes = "return redis.call('LPUSH', KEYS[1], 1)"
 	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
@@ -29,7 +29,7 @@ func TestNoPushRunsBehindAScriptThatALimitStops(t *testing.T) {
 			pipeline := c.Pipeline()
 			pipeline.Do(t.Context(), "TALLOW", "PIPELINE", 2)
 			stopped := pipeline.Eval(t.Context(), "redis.call('SET', KEYS[1], string.rep('x', 2^30))", []string{"{q}data"})
-			push := pipeline.LPush(t.Context(), "{q}", 1)
+			push := pipeline.Eval(t.Context(), pushes, []string{"{q}"})
 			_, _ = pipeline.Exec(t.Context())
 			if push.Err() == nil {
 				t.Fatalf("the push ran behind a script that got %v", stopped.Err())

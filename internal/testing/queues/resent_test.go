@@ -12,7 +12,7 @@ func TestResentScriptsAndStoredRefusals(t *testing.T) {
 	primary := startCluster(t).Primary("k")
 
 	t.Run("OOM holds back the pipeline again", func(t *testing.T) {
-		refused, behind := once("EVAL return(('x'):rep(2^30)) 1 k"), once("INCR k")
+		refused, behind := once("EVAL return(('x'):rep(2^30)) 1 k"), once("EVAL return(redis.call('incr','k')) 1 k")
 		connect(t, primary).send(refused, behind).expect("-OOM", "-TRYAGAIN")
 		connect(t, primary).send("TALLOW AGAIN", refused, behind).expect("+OK", "-OOM", "-TRYAGAIN")
 		connect(t, primary).send("EXISTS k").expect(":0")
