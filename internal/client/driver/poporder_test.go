@@ -41,3 +41,12 @@ func TestEarlyReplyWaitsForTheVeryRunThatItDependsOn(t *testing.T) {
 	arrive("late", 4, 2, true)
 	expect("late")
 }
+
+// Block would take the overwritten reply for that of an empty round, pop again, and have the gateway answer its call twice.
+func TestGatewayMayReuseTheMemoryOfADeliveredReply(t *testing.T) {
+	f := newFakeCluster(t)
+	pop := &ProvisionalPop{Provisional: true, Deliver: func(reply Reply) { copy(reply, "+OK\r\n") }}
+	popped := block(t.Context(), f.client(Options{QuietAfter: longestRun}).ForPop(pop), "BLPOP q 0")
+	receive(t, f.probes).reply(string(turns.EarlyReply{Version: 5}.Header()) + ":777")
+	popped.wantReply(t, ":777")
+}
