@@ -30,6 +30,20 @@ func (v *View) replicasOf(partition *clustermap.Partition, owner clustermap.Node
 	return list
 }
 
+// evenReplicas shortens the lists of each owner's ranges to the shortest that has any replica. In Redis Cluster they are
+// all one list, so redis-py counts its turns for each primary, and would index a short list by its place in a long one.
+func (v *View) evenReplicas(ranges []slotRange) {
+	fewest := slices.Repeat([]int{len(replicaList{})}, len(v.shards))
+	for _, r := range ranges {
+		if count := len(r.replicas.ids()); count > 0 {
+			fewest[r.owner-1] = min(fewest[r.owner-1], count)
+		}
+	}
+	for i := range ranges {
+		clear(ranges[i].replicas[fewest[ranges[i].owner-1]:])
+	}
+}
+
 func (l replicaList) ids() []clustermap.NodeID {
 	return slices.DeleteFunc(l[:], func(id clustermap.NodeID) bool { return id == 0 })
 }

@@ -80,17 +80,21 @@ func newView(layout *clustermap.Map, self clustermap.NodeID, listsBackups bool) 
 		}
 		v.shards = append(v.shards, s)
 	}
+	ranges := make([]slotRange, 0, len(layout.Partitions))
 	for _, partition := range layout.Partitions {
 		first, last := partition.ID.Slots(len(layout.Partitions))
 		owner := Owner(layout, partition)
 		if v.shards[owner-1].hidden { // some clients refuse a map with a gap, so they are refused here instead
 			owner = self
 		}
-		replicas := v.replicasOf(partition, owner)
-		if n := len(v.ranges); n > 0 && v.ranges[n-1].owner == owner && v.ranges[n-1].replicas == replicas {
-			v.ranges[n-1].last = last
+		ranges = append(ranges, slotRange{first, last, owner, v.replicasOf(partition, owner)})
+	}
+	v.evenReplicas(ranges)
+	for _, r := range ranges {
+		if n := len(v.ranges); n > 0 && v.ranges[n-1].owner == r.owner && v.ranges[n-1].replicas == r.replicas {
+			v.ranges[n-1].last = r.last
 		} else {
-			v.ranges = append(v.ranges, slotRange{first, last, owner, replicas})
+			v.ranges = append(v.ranges, r)
 		}
 	}
 	for _, r := range v.ranges {

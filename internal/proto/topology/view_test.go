@@ -116,20 +116,22 @@ func TestByDefaultAReadPortIsTheReplicaOfItsOwnNode(t *testing.T) {
 func TestBackupsFollowTheirPrimary(t *testing.T) {
 	layout := withReadPorts(threeNodes(1, 1, 1, 2))
 	slices.Reverse(layout.Partitions[1].Backups())
-	layout.Partitions[2].InSync = layout.Partitions[2].InSync[:2]
 	expect := func(want string) {
 		t.Helper()
 		if got := shown(t, NewView(layout, 1).WithBackups().Slots(resp.RESP2)); got != want {
 			t.Errorf("\n got %s\nwant %s", got, want)
 		}
 	}
-	expect(`*[*[:0 :8191` + n1 + r2 + r3 + `] *[:8192 :12287` + n1 + r2 + `] *[:12288 :16383` + n2 + r1 + r3 + `]]`)
+	expect(`*[*[:0 :12287` + n1 + r2 + r3 + `] *[:12288 :16383` + n2 + r1 + r3 + `]]`)
+	// One range is left with only n3, so its primary's other ranges list one replica too.
+	layout.Partitions[1].InSync = layout.Partitions[1].InSync[:2]
+	expect(`*[*[:0 :4095` + n1 + r2 + `] *[:4096 :8191` + n1 + r3 + `] *[:8192 :12287` + n1 + r2 + `] *[:12288 :16383` + n2 + r1 + r3 + `]]`)
 	shards := shown(t, NewView(layout, 1).WithBackups().Shards(resp.RESP3))
-	if strings.Count(shards, `"master"`) != 4 || strings.Count(shards, `"replica"`) != 5 {
+	if strings.Count(shards, `"master"`) != 4 || strings.Count(shards, `"replica"`) != 4 {
 		t.Errorf("CLUSTER SHARDS is %s", shards)
 	}
 	layout.Nodes[2].Down = true
-	expect(`*[*[:0 :12287` + n1 + r2 + `] *[:12288 :16383` + n2 + r1 + `]]`)
+	expect(`*[*[:0 :4095` + n1 + r2 + `] *[:4096 :8191` + n1 + r1 + `] *[:8192 :12287` + n1 + r2 + `] *[:12288 :16383` + n2 + r1 + `]]`)
 	layout.Nodes[1].ReadPort = 0
 	expect(`*[*[:0 :12287` + n1 + r1 + `] *[:12288 :16383` + n2 + r1 + `]]`)
 	layout.Level = clustermap.Level5
