@@ -32,7 +32,7 @@ One `ZINCRBY` on one board, through a gateway, from 50 connections of `valkey-be
 | One at a time | 6,900, 7,300, 7,400 | 3,200, 3,600, 5,700 |
 | Pipelines of 32 | 20,100, 26,800, 41,300 | 22,800, 26,100, 30,900 |
 
-Large libraries were not timed. A gateway sends the library's text with each call, and the log has it compressed.
+Large libraries were [timed later](bugs/functions-compiled-one-by-one.md). A gateway sends the library's text with each call, and the log has it compressed.
 
 ## Valkey's own tests
 

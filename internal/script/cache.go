@@ -2,6 +2,7 @@ package script
 
 import (
 	"bytes"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -37,6 +38,10 @@ type Source struct {
 
 	compiling sync.Mutex
 	compiled  [clustermap.NewestLevel - clustermap.Level4 + 1]atomic.Pointer[Compilation]
+
+	// library is the cached source whose compiled code this function shares, and sharers is the reverse. The cache's lock guards both.
+	library *Source
+	sharers map[*Source]bool
 }
 
 // Neither can fail with these options.
@@ -116,7 +121,7 @@ func (s *Source) size() int {
 	const overhead = 512
 	size := overhead + len(s.Text) + cap(s.Packed)
 	for i := range s.compiled {
-		if done := s.compiled[i].Load(); done != nil && done.Program != nil {
+		if done := s.compiled[i].Load(); done != nil && done.Program != nil && !done.isShared {
 			size += done.Program.size + entryBytes*len(done.Program.callees)
 		}
 	}
@@ -165,6 +170,14 @@ func (c *Cache) remove(s *Source) {
 	delete(c.byDigest, s.Digest)
 	delete(c.byText, s.Text)
 	c.bytes -= s.size()
+	if s.library != nil {
+		delete(s.library.sharers, s)
+	}
+	for sharer := range s.sharers { // they would keep its code in memory, uncounted
+		if c.byDigest[sharer.Digest] == sharer {
+			c.remove(sharer)
+		}
+	}
 }
 
 // grow evicts at random, so that a hit need not write.
@@ -195,14 +208,44 @@ func (c *Cache) compile(s *Source, level clustermap.Level) {
 	if s.Compiled(level) != nil {
 		return
 	}
-	done := compileScript(s.Text, level)
+	library, done := c.compileThroughLibrary(s, level)
+	if done == nil {
+		done = compileScript(s.Text, level)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	isCached := c.byDigest[s.Digest] == s
+	if isCached && library != nil && s.library == nil && c.byDigest[library.Digest] == library {
+		if library.sharers == nil {
+			library.sharers = map[*Source]bool{}
+		}
+		s.library, library.sharers[s], done.isShared = library, true, true
+	}
 	before := s.size()
 	s.compiledFor(level).Store(done)
-	if c.byDigest[s.Digest] == s {
+	if isCached {
 		c.grow(s.size()-before, s)
 	}
+}
+
+// compileThroughLibrary lets the functions of a library share one compilation, which is cached as the call of no function.
+// It returns nil for any other script.
+func (c *Cache) compileThroughLibrary(s *Source, level clustermap.Level) (library *Source, done *Compilation) {
+	call, isFunction := strings.CutPrefix(s.Text, command.FunctionMark)
+	name, code, _ := strings.Cut(call, "\n")
+	if !isFunction || name == "" || level < clustermap.Level6 {
+		return nil, nil
+	}
+	text := command.FunctionScript("", code)
+	if library = c.ByText(text); library == nil {
+		library = NewSource(text)
+		c.Add(library)
+	}
+	program, _ := c.Compile(library, level)
+	if program == nil {
+		return nil, nil
+	}
+	return library, program.calling(name, call)
 }
 
 // Clear forgets every script.

@@ -61,6 +61,8 @@ type Compilation struct {
 	Failure command.Error
 	// Steps is about the microseconds that it took. All replicas agree on it.
 	Steps int
+	// isShared says that a cache counts the program's memory for its library.
+	isShared bool
 }
 
 func compileScript(source string, level clustermap.Level) *Compilation {

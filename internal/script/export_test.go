@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // BuiltinNames returns the name of each function in Go that a script can reach.
@@ -35,3 +37,6 @@ func (p *Program) NoteOpcodes(seen map[int]bool) {
 		}
 	}
 }
+
+// StepsToCompile is what a script costs that is compiled without a cache.
+func StepsToCompile(source string) int { return compileScript(source, clustermap.NewestLevel).Steps }

@@ -65,8 +65,14 @@ func compileFunction(source string, level clustermap.Level) *Compilation {
 	if err != nil {
 		return &Compilation{Failure: command.Error("ERR Error compiling function: " + err.Error()), Steps: p.steps(source)}
 	}
-	p.isLibrary, p.function = true, name
-	return &Compilation{Program: p, Steps: p.steps(source)}
+	return p.calling(name, source)
+}
+
+// calling returns a library's program as the call of one of its functions. The compiled code is shared.
+func (p *Program) calling(function, source string) *Compilation {
+	call := *p
+	call.isLibrary, call.function = true, function
+	return &Compilation{Program: &call, Steps: p.steps(source)}
 }
 
 // runFunction is run for a library. Without a function to call, it only runs the top level.
