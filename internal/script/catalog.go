@@ -83,6 +83,22 @@ func UnpackCatalog(packed []byte) (c Catalog, err error) {
 	return c, nil
 }
 
+// DumpOf returns the reply to FUNCTION DUMP for a packed catalog. It is never empty, so that it can be told from a missing file.
+func DumpOf(packed []byte) []byte {
+	if len(packed) == 0 {
+		return NewSource(nil).Packed
+	}
+	return packed
+}
+
+// ReadDump is the reverse of DumpOf.
+func ReadDump(dump []byte) (Catalog, error) {
+	if len(dump) == 0 {
+		return nil, errBadCatalog
+	}
+	return UnpackCatalog(dump)
+}
+
 // Without returns a copy that lacks a library.
 func (c Catalog) Without(name string) Catalog {
 	return slices.DeleteFunc(slices.Clone(c), func(library *Library) bool { return library.Name == name })

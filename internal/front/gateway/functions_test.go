@@ -167,13 +167,35 @@ func TestFunctionsFollowTheirCallersPermissions(t *testing.T) {
 	gateway := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})
 	admin := connect(t, gateway)
 	admin.deploy(1)
-	admin.script("ACL SETUSER player on >secret ~k +fcall +incrby +function|list +function|unheard => +OK")
+	admin.script("ACL SETUSER player on >secret ~k +fcall +incrby +multi +exec +function|list +function|unheard => +OK")
 	for _, address := range []string{gateway, cluster.Primary("k").Addr} {
 		admin.script("DEL k => :...")
 		connect(t, address).script("AUTH player secret => +OK", "FCALL add 1 k => :1", "FCALL undeclared 0 k => :2", "FUNCTION LIST LIBRARYNAME x => *[]",
 			"FCALL add 2 k k => -ERR ACL failure...", "FCALL add 1 j => -NOPERM...", "FCALL_RO version 0 => -NOPERM...", "EVAL return(1) 0 => -NOPERM...",
 			"FUNCTION FLUSH => -NOPERM...")
 	}
+	player := connect(t, gateway)
+	player.script("AUTH player secret => +OK", "MULTI => +OK", "FCALL add 1 k => +QUEUED")
+	admin.script("ACL SETUSER player >rotated => +OK")
+	player.script("EXEC => *[:3]", "MULTI => +OK", "FCALL add 1 k => +QUEUED")
+	admin.script("ACL SETUSER player -fcall +eval => +OK")
+	player.script("EXEC => -EXECABORT...")
+}
+
+func TestEmptyPayloadRestoresNothing(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	u := connect(t, cluster.Primary("k").Addr)
+	dumpOfNone := u.last("FUNCTION DUMP").Text()
+	u.deploy(1)
+	if reply := u.ask("FUNCTION", "RESTORE", "", "FLUSH"); !strings.HasPrefix(reply, "-ERR payload") {
+		t.Errorf("an empty payload gave %q", reply)
+	}
+	u.script("FCALL version 1 k => :1")
+	if reply := u.ask("FUNCTION", "RESTORE", dumpOfNone, "FLUSH"); reply != "+OK\r\n" {
+		t.Errorf("the dump of no libraries gave %q", reply)
+	}
+	u.script("FCALL version 1 k => -ERR Function not found")
 }
 
 func TestPausedKeeperOfTheLibrariesReadsNoOldCode(t *testing.T) {

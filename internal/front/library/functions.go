@@ -84,10 +84,11 @@ func (a answerer) dumpLibraries(ctx context.Context, _ [][]byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := a.reserve(len(functions.packed)); err != nil {
+	dump := script.DumpOf(functions.packed)
+	if err := a.reserve(len(dump)); err != nil {
 		return nil, err
 	}
-	return resp.AppendBulk(nil, functions.packed), nil
+	return resp.AppendBulk(nil, dump), nil
 }
 
 // restoreLibraries takes only the code from a dump, and checks it as FUNCTION LOAD does.
@@ -99,7 +100,7 @@ func (l *Library) restoreLibraries(ctx context.Context, args [][]byte) ([]byte, 
 	if !slices.Contains([]string{"append", "replace", "flush"}, policy) {
 		return nil, command.Error("ERR Wrong restore policy given, value should be either FLUSH, APPEND or REPLACE.")
 	}
-	dumped, err := script.UnpackCatalog(args[0])
+	dumped, err := script.ReadDump(args[0])
 	if err != nil {
 		return nil, err
 	}

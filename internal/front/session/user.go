@@ -118,8 +118,12 @@ func (s *Session) reviewBlock(before *acl.User) {
 	var meter acl.Meter
 	for i := range queued.Commands {
 		cmd := &queued.Commands[i]
+		isScript := cmd.Spec.Is(command.RunsScript)
+		if isScript && bytes.Equal(before.ForScripts(), s.user.ForScripts()) {
+			continue // it was allowed as it was sent, and may be queued in another form, as FCALL is
+		}
 		denial := s.user.CheckWith(&meter, cmd, false)
-		if denial == nil && cmd.Spec.Is(command.RunsScript) && !bytes.Equal(before.ForScripts(), s.user.ForScripts()) {
+		if denial == nil && isScript {
 			denial = &acl.Denial{Reason: acl.ForCommand, User: s.userName, Object: cmd.Spec.Name}
 		}
 		if denial != nil && cmd.Spec != replyOK.Spec {
