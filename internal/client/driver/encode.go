@@ -38,6 +38,8 @@ type encoder struct {
 	// publishing says whether a lone command may publish. If that depends on a script, script has its text or digest.
 	publishing publishing
 	script     []byte
+	// changesSettings is [command.Command.ChangesSettings] of a lone command.
+	changesSettings bool
 }
 
 func (e *encoder) emptied() encoder {
@@ -87,7 +89,7 @@ func (c *Caller) encodeParsed(r *request, parsed command.Command, slot clusterma
 	if r.isWrite() {
 		c.identify(r, &parsed)
 	}
-	if parsed.ChangesSettings() {
+	if r.changesSettings = parsed.ChangesSettings(); r.changesSettings {
 		r.access = max(r.access, logged)
 	}
 	if r.taking.Takes && parsed.SourceCount() == 1 {

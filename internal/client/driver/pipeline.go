@@ -36,6 +36,7 @@ func (c *Client) runPipeline(ctx context.Context, batch Batch) {
 	var pending sync.WaitGroup
 	requests := make([]*request, 0, maxSubmitted)
 	isStopped, earlier := false, publishers{unshown: map[xxh3.Uint128]bool{}}
+	followsSettings := false
 	for i := range batch.Len() {
 		command, done := batch.At(i)
 		if isStopped {
@@ -61,7 +62,10 @@ func (c *Client) runPipeline(ctx context.Context, batch Batch) {
 			isStopped = holdsBack(err) && !inTurn.noteRefusal(r.blocking)
 			continue
 		}
-		if batch.Len() > 1 && !c.options.RedisCluster && earlier.mustWait(ctx, c, r) {
+		// A change such as FUNCTION LOAD concerns every partition, so it runs between the commands around it.
+		bordersSettings := followsSettings || r.changesSettings
+		followsSettings = r.changesSettings
+		if batch.Len() > 1 && !c.options.RedisCluster && (earlier.mustWait(ctx, c, r) || bordersSettings) {
 			c.submitAll(ctx, requests...)
 			requests = requests[:0]
 			pending.Wait()
