@@ -63,6 +63,9 @@ func (l *librarian) do(ctx context.Context, args ...[]byte) (resp.Value, error) 
 	frame := parsed.AppendPayload([]byte{scriptsCommand})
 	for {
 		if m := l.node.Map(); m != nil && m.Created() {
+			if parsed.Spec.Level > m.Level { // only the libraries' commands are that new, and an old node would not say so
+				return resp.Value{}, command.Lookup([]byte("function")).TooNewFor(m.Level)
+			}
 			reply, err := l.askPrimary(ctx, clustermap.SlotOf(parsed.Key).Partition(len(m.Partitions)), frame)
 			switch message := resp.ErrorMessage(reply); {
 			case err != nil || message == errNotPrimary:
