@@ -55,7 +55,7 @@ So only a connection without IDs is pushed back, and one whose latest write had 
 | Admit one command for each connection | More connections than the queue has room for keep it full, and starve those that are refused when it is |
 | **Wait outside and try again** (chosen), joining the queue after a third of the timeout | |
 
-The last two were rejected and chosen on paper.
+The last two were rejected and chosen on paper. On a crowded machine `TestSurge` passed in 4 runs of 5, and with release 0.4.0 in 1 of 3. Its writes have IDs, so no such measurement covers the push-back.
 
 ## The simulator
 
