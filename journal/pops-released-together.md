@@ -86,7 +86,7 @@ Three alternating runs, at loads of 60 to 120. The third was disturbed.
 
 **Deep pipelines are slower than in 0.4.0,** which made their pops final. In single runs, one pipeline of 10,000 passed 4,600 a second against 75,000, and 200 pipelines of 100 passed 2,700 against 21,000. No pop was refused.
 
-A black-box checker ran 96 workers on 8 lists, and also checked the order of their jobs. Before the bound of 8, it lost 0 jobs in 34 faults, 3 in 35, and 0 in 24 on five copies. The 3 fell in kills of their own node or gateway. None came twice or out of order.
+A black-box checker ran 96 workers on 8 lists, and also checked the order of their jobs. Before the bound of 8, it lost 0 jobs in 34 faults, 3 in 35, and 0 in 24 on five copies. The 3 fell in kills of their own node or gateway. With the bound it lost 7 of 35,600 in 53 faults, all in kills of their own node or gateway. None came twice or out of order.
 
 ## Wrong guesses
 

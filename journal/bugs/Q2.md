@@ -52,3 +52,6 @@ The simulator sends no provisional takes, so it says nothing of these fixes.
 A successor then runs only the pops whose owner has sent that message. That is the first proof's window, whether or not the primary dies. It costs the owner a request to each backup, and was not built.
 
 **Both parts are open again.** Only the second has a test.
+
+**A frozen gateway's pipelines.** A tester froze a gateway for 5 s while its primary was killed. The next primary ran the pops that had been released. On waking, the gateway found its link dead and its time over, and answered `UNKNOWN` to pipelines whose clients still waited.
+Up to 43 jobs were lost in a freeze, and up to 5 with release 0.4.0. A pop in doubt now gets its time anew after a freeze, and fetches its stored reply (`TestPopIsAskedForAgainAfterItsGatewayWasFrozen`). Eight such freezes then lost none.

@@ -94,6 +94,24 @@ func TestExpiredPopThatMayHaveRunIsDelivered(t *testing.T) {
 	}
 }
 
+func TestPopIsAskedForAgainAfterItsGatewayWasFrozen(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{QuietAfter: time.Hour})
+	stream := c.Stream().InTurn(firstTurn())
+	popped := send(t, stream, "LPOP", "k")
+	pop := f.nodes[0].expect("LPOP k")
+	expireUnheard(c, stream, pop)
+	c.mu.Lock()
+	c.reviewDue = now() - 2*patience
+	c.review()
+	c.unlock()
+	age(c, 2*patience)
+	f.nodes[0].muted.Delete(pop.socket)
+	pop.reply("-UNKNOWN")
+	pop.node.expect("LPOP k").reply("+job")
+	popped.wantReply(t, "+job")
+}
+
 func TestExpiredPopEndsIfItIsRefusedOrOutOfTime(t *testing.T) {
 	for want, end := range map[string]func(*Client, call){
 		"CLUSTERDOWN": func(_ *Client, pop call) { pop.reply("-TRYAGAIN") },

@@ -49,6 +49,7 @@ func (c *Client) review() {
 	if late >= defaultQuietAfter {
 		c.starvedUntil = now
 	}
+	c.thawedAt = c.lastThaw(now)
 	for _, q := range c.queues {
 		q.expire(now)
 	}
@@ -238,4 +239,12 @@ func (c *Client) askBackup(partition int, quiet, backup string, unanswered func(
 			c.followRoutes(now())
 		}
 	})
+}
+
+// lastThaw returns when this process last woke from a freeze. That shows as a review that is a second late, and may not have run yet.
+func (c *Client) lastThaw(now instant) instant {
+	if now-c.reviewDue >= time.Second {
+		return now
+	}
+	return c.thawedAt
 }
