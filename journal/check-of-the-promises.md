@@ -2,6 +2,69 @@
 
 Each check was made by someone who wrote none of the code. The newest comes first.
 
+## Release 0.5: pops in stacks, waiters, kept IDs and read ports
+
+Sixteen runs recorded 8.4 million operations under 483 faults, and found no wrong answer and no lost or doubled write. One of them failed on the time that a stop took, as told below.
+Tests that were aimed at the new code found six bugs, and one of those is open.
+
+### Records under faults
+
+A separate program ran five or six nodes and two gateways, each process in its own network namespace. It killed, froze, cut off and wiped them, rolled disks back, and moved partitions, often several at once. The machine had a load of 65 to 200 on 32 cores.
+The basic workloads are linearizability in one slot, a board with exact ranks, pipelines, scans and expiry. The others are blocks across slots, jobs, waiters, streams, expiring fields, hot reads at backups, scripts and pub/sub.
+
+| at | copies | workloads | operations | faults |
+| --- | --- | --- | --- | --- |
+| 28849b87 | 3; 5 | All the others | 1,712,689; 1,397,365 | 47; 39 |
+| | 3 | Basic, under TLS | 290,916 | 31 |
+| | 3; 5 | Basic, half through the Go client. With three copies, jobs too | 365,183; 270,778 | 42; 21 |
+| | 3; 5 | Basic and jobs, rolling from 0.4.0 | 384,873; 361,461 | 12; 16 |
+| Before 5be3c88c | 3; 5 | Jobs, waiters and streams | 66,730; 96,043 | 51; 47 |
+| | 3 | Reads at backups, blocks and fields, under TLS | 1,018,173 | 43 |
+| | 5 | Basic, with power cuts | 226,366 | 28 |
+| | 3 | Basic, with go-redis and rueidis, and reused and expired IDs | 210,250 | 33 |
+| e0db4901 | 3 | All the others | 946,813 | 25 |
+| | 5 | Basic and jobs, half through the Go client | 395,767 | 29 |
+| | 3 | Basic, jobs and waiters, rolling from 0.4.0 | 317,504 | 10 |
+| 80001e14 | 3 | Basic, jobs and waiters | 325,400 | 9 |
+
+Once the faults were healed, everything served within 1.8 s, but for one wait of 7 s in the run with power cuts, which was not traced. Clients that dropped or doubled jobs, or swapped waiters, on purpose were each caught.
+
+**The failure.** The last run gave a node SIGTERM while all its packets to clients were dropped, and it still ran after the 30 s that the checker allows. It had handed over, and was waiting to deliver the replies of writes, for which the manual allows it minutes. Release 0.4.0 does the same under those two faults.
+
+**Lost jobs.** About 160,000 were popped, in nine ways. None came twice, and none was lost under the caller's ID or by `LMOVE`. Each of the 52 that were lost was set beside the pops that were in doubt at the time.
+
+| jobs | how | in the manual |
+| --- | --- | --- |
+| 3 | The worker's own node was killed, with all the others, as it popped | Yes |
+| 1 | Its node's reply was dropped by the network until the worker gave up | Yes |
+| 2 | The worker hung up on a node without reading, within 4 ms of its pop | Yes |
+| 43 | The worker hung up on the checker's own proxy, whose Go call waited on and returned the job to nobody. For 14 of them this is inferred, since the first run's trace looked back too little | Not Tallow's loss |
+| 3 | A Go call ended with `ErrUnknown` in an outage, to judge by the times at `Close`, and the proxy did not ask again | Under the Go client |
+
+### Aimed tests
+
+Forty workers popped two lists in up to eleven ways, and hung up by closing only their sending side, so that every reply that left was counted. Each job's fate and order, each null and each read of a list's head was checked.
+That covered over 500,000 jobs, through kills, stops, moves, outages, frozen gateways and expiring lists.
+
+| bug | state |
+| --- | --- |
+| A gateway panicked when it answered one call twice, twice in about 70 kills of a primary | d69dc9a3 removes a data race that is the likely cause. None in 121 more kills |
+| A frozen gateway answered pipelined pops with `UNKNOWN` after a new primary had run them | [Fixed](bugs/Q2.md) |
+| A gateway that is cut off does the same | [Open](bugs/pipelined-pops-cut-off.md) |
+| A block with a short `KEEP` ran twice, though it was sent once | [Fixed](bugs/short-keep.md) |
+| One idle worker made a partition refuse over half of the pipelined scripts that named its key | [Fixed](waiter-order.md), by letting other clients' scripts pass a waiter |
+| redis-py's reads at replicas raised `IndexError` after a node had been down | [Fixed](bugs/uneven-replica-lists.md) |
+
+Kept IDs held across slots, under `WATCH` and users' rules, on full disks, and through a wipe, moves and a restart. Of 130,000 reads by redis-py at read ports under TLS and faults, none was stale.
+
+### Coverage
+
+| | promises |
+| --- | --- |
+| Checked | Acknowledged writes survive, with three and five copies. One slot is linearizable, at backups too. Blocks across slots are strictly serializable. A write with an ID runs once, and a refusal leaves nothing. One writer wins each version. A deposed primary serves nothing. Old and empty disks catch up. Streams deliver once. Fields expire on time. The upgrade rolls |
+| In part | Pops without an ID: only lists were stressed, and few of the kinds that are final. The order of waiters and `$`: only within one gateway, and waits across slots are not judged. The contract's rules on pipelines and hang-ups, but not its deadlines. Pub/sub: no message twice or early, while losses and order in faults are not judged. Damaged data, full disks, users, and serving without controllers |
+| Not at all | The brief's sizes and rates. Clocks, failing disks, zones, overload and memory limits. Backups, the archive, restores, import and export. Adapters, functions, changes of users under faults, and undoing an upgrade |
+
 ## Blocks across slots, five copies and the new commands
 
 The brief, issues 38 to 45 and the manual make 124 promises. Records of clients under faults checked 27 of them, and 41 in part. One more was broken, and is fixed. The other 55 were not checked.
