@@ -7,6 +7,9 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"lanternfall.example/tallow/internal/base/buffers"
 )
@@ -15,7 +18,7 @@ import (
 const portableBufferSize = 4 << 10
 
 // portableCarrier gives each connection a worker and a goroutine that reads. It
-// needs only package net, and serves on systems other than Linux.
+// needs no epoll, and serves on systems other than Linux.
 type portableCarrier struct{ server *Server }
 
 func (portableCarrier) stop() {}
@@ -57,10 +60,12 @@ type portableSocket struct {
 
 	roused atomic.Bool // a goroutine is on its way to take the mail
 
-	mu            sync.Mutex
-	resumed       sync.Cond
-	paused        bool
-	writing       bool
+	mu      sync.Mutex
+	resumed sync.Cond
+	paused  bool
+	writing bool
+	// leftUnread is what the kernel still had after the last read. The reader may have taken that since, and be waiting for mu.
+	leftUnread    int
 	unsent, spare []byte
 }
 
@@ -69,6 +74,7 @@ func (s *portableSocket) deliver(data []byte, err error) (again bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.worker.BeginInput()
+	s.leftUnread = s.inKernel()
 	s.client.Receive(data)
 	if errors.Is(err, io.EOF) {
 		s.client.EndInput()
@@ -129,8 +135,20 @@ func (*portableSocket) Flush() error { return nil }
 
 func (s *portableSocket) Drained() bool { return len(s.unsent) == 0 && !s.writing }
 
-// UnreadBytes cannot look into the kernel, but the reader passes input on as soon as it arrives.
-func (s *portableSocket) UnreadBytes() int { return 0 }
+// UnreadBytes may count too few, since it sees neither what TLS has buffered nor all that the reader has in hand.
+func (s *portableSocket) UnreadBytes() int { return max(s.leftUnread, s.inKernel()) }
+
+// inKernel returns zero for a socket that has failed.
+func (s *portableSocket) inKernel() (unread int) {
+	socket, hasDescriptor := s.plain.(syscall.Conn)
+	if !hasDescriptor {
+		return 0
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { unread, _ = unix.IoctlGetInt(int(fd), countUnread) })
+	}
+	return unread
+}
 
 func (s *portableSocket) LookForHangUp() {}
 

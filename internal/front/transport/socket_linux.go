@@ -11,6 +11,9 @@ import (
 	"lanternfall.example/tallow/internal/sys/wait"
 )
 
+// countUnread is the ioctl that counts a socket's input.
+const countUnread = unix.SIOCINQ
+
 // A loopSocket is a non-blocking descriptor in a loop, with TLS or without.
 type loopSocket struct {
 	place
@@ -72,7 +75,7 @@ func (s *loopSocket) LookForHangUp() {
 }
 
 func (s *loopSocket) UnreadBytes() int {
-	unread, _ := unix.IoctlGetInt(int(s.fd), unix.SIOCINQ) // zero for a socket that has failed
+	unread, _ := unix.IoctlGetInt(int(s.fd), countUnread) // zero for a socket that has failed
 	return unread
 }
 
