@@ -103,9 +103,9 @@ func TestPopIsAskedForAgainAfterItsGatewayWasFrozen(t *testing.T) {
 	expireUnheard(c, stream, pop)
 	c.mu.Lock()
 	c.reviewDue = now() - 2*patience
+	ageLocked(c, 2*patience)
 	c.review()
 	c.unlock()
-	age(c, 2*patience)
 	f.nodes[0].muted.Delete(pop.socket)
 	pop.reply("-UNKNOWN")
 	pop.node.expect("LPOP k").reply("+job")

@@ -241,9 +241,10 @@ func (c *Client) askBackup(partition int, quiet, backup string, unanswered func(
 	})
 }
 
-// lastThaw returns when this process last woke from a freeze. That shows as a review that is a second late, and may not have run yet.
+// lastThaw returns when this process last woke from a freeze. That shows as a review that is late by
+// a quarter of a request's time, and by a second at least. It may not have run yet.
 func (c *Client) lastThaw(now instant) instant {
-	if now-c.reviewDue >= time.Second {
+	if now-c.reviewDue >= max(c.options.Timeout/4, time.Second) {
 		return now
 	}
 	return c.thawedAt
