@@ -123,3 +123,26 @@ Both builds' clients now send about 29,000 requests again. Through the gateway t
 | 3 | 1.27 / 3.77 | 1.71 / 5.12 |
 
 That is about as it has been since [the log's second copy](#the-logs-second-copy-and-commits-on-every-backup).
+
+## The contract, and the split of the request path
+
+`scripts/failover.sh`, in three alternating turns on a machine of 32 cores that ran nothing else. It plays the full finale for 20 s, and then for 30 s while the board's primary is killed and the board is moved. These are the updates' latencies in ms. Every score was exact.
+
+| turn | 2c5a9e10, p50 / p99 | 34736ac8 | with the kill and move: 2c5a9e10, p99 / longest gap | 34736ac8 |
+| --- | --- | --- | --- | --- |
+| 1, while the host withheld cores | 13.8 / 51 | 1.61 / 5.25 | 11,272 / 245, with 39,989 errors | 399 / 63 |
+| 2 | 1.74 / 6.17 | 1.85 / 5.79 | 6.5 / 57 | 41 / 72 |
+| 3 | 1.85 / 6.24 | 1.69 / 4.67 | 7.9 / 52 | 7.0 / 68 |
+
+So the undisturbed finale is no slower. In the first turn the cores waited for the host for 1,139 s and 60 s. **The 41 ms of the second is not explained:** its host was quiet, and its longest gap came at the end of the move. The longest gaps are about 15 ms longer too.
+
+`valkey-benchmark` with 50 clients through the gateway of `tallow dev`, in thousands a second, in the last two turns:
+
+| | 2c5a9e10 | 34736ac8 |
+| --- | --- | --- |
+| `LPOP` | 0.59, 0.64 | 6.3, 7.3 |
+| `SET` | 32, 27 | 28, 27 |
+| `GET`, in pipelines of 16 | 265, 276 | 268, 379 |
+| `LPUSH`, in pipelines of 16 | 134, 162 | 115, 152 |
+
+Three earlier turns, with eadf4238, had pipelined `GET` at 251 to 293 against 272 to 345, and `LPUSH` at 122 to 129 against 130 to 148. So pipelined pushes have probably lost a tenth. A profile showed no single cause.
