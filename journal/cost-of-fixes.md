@@ -134,7 +134,16 @@ That is about as it has been since [the log's second copy](#the-logs-second-copy
 | 2 | 1.74 / 6.17 | 1.85 / 5.79 | 6.5 / 57 | 41 / 72 |
 | 3 | 1.85 / 6.24 | 1.69 / 4.67 | 7.9 / 52 | 7.0 / 68 |
 
-So the undisturbed finale is no slower. In the first turn the cores waited for the host for 1,139 s and 60 s. **The 41 ms of the second is not explained:** its host was quiet, and its longest gap came at the end of the move. The longest gaps are about 15 ms longer too.
+So the undisturbed finale is no slower. In the first turn the cores waited for the host for 1,139 s and 60 s. **The 41 ms of the second is not explained:** its host was quiet, and its longest gap came at the end of the move.
+
+Four more turns of the kill and the move, after a finale of only 2 s, did not show that again. Every run was exact, and had no error.
+
+| turn | 2c5a9e10, p99 / p99.9 / longest gap | ff55f14c |
+| --- | --- | --- |
+| 1 | 9.8 / 50 / 65 | 12.2 / 72 / 64 |
+| 2 | 7.3 / 30 / 50 | 6.7 / 31 / 52 |
+| 3 | 10.4 / 36 / 60 | 8.3 / 44 / 56 |
+| 4 | 20.6 / 99 / 73 | 8.4 / 25 / 46 |
 
 `valkey-benchmark` with 50 clients through the gateway of `tallow dev`, in thousands a second, in the last two turns:
 
