@@ -23,11 +23,16 @@ type benchMatchCommand struct {
 	benchSizeFlags
 	Rate     int           `group:"Load" placeholder:"N" help:"Matches a second (200 or 10,000)."`
 	Unpaced  bool          `group:"Load" help:"Have each server send as fast as it is answered, whatever the rate."`
-	Servers  int           `group:"Load" placeholder:"N" help:"Game servers, each with its own connections (20 or 200)."`
+	Depth    int           `group:"Load" default:"1" help:"With --unpaced, the operations that each server keeps under way."`
+	Servers  int           `group:"Load" placeholder:"N" help:"Game servers, each with connections that its operations share (20 or 200)."`
 	Duration time.Duration `group:"Load" help:"Length of the run (10s or 1m)."`
 	Warmup   time.Duration `group:"Load" default:"2s" help:"Untimed load before that."`
 	Trades   int           `group:"Load" default:"10" help:"Trades to a hundred matches."`
 	Reads    int           `group:"Load" default:"10" help:"Reads of a match under way, to a hundred matches."`
+	Gets     int           `group:"Load" placeholder:"N" help:"Single reads of a player's profile, to a hundred matches."`
+	Scores   int           `group:"Load" placeholder:"N" help:"Single updates of the first board, and of the last, to a hundred matches."`
+	Busiest  float64       `group:"Load" default:"10" help:"Percent of the matches that have the busiest player. With 0, all players are alike."`
+	Boards   int           `group:"Load" default:"1" help:"Boards on which a match scores, up to 3."`
 	Separate bool          `group:"Load" help:"Send a block for each slot, which is not atomic, to compare."`
 	Gateway  string        `group:"Store" placeholder:"HOST:PORT" help:"Where the game servers of the target tallow-gateway connect."`
 }
@@ -69,5 +74,6 @@ func (c *benchMatchCommand) plan() match.Plan {
 	return match.Plan{
 		Rate: cmp.Or(c.Rate, preset.Rate), Servers: cmp.Or(c.Servers, preset.Servers), Duration: cmp.Or(c.Duration, preset.Duration),
 		Unpaced: c.Unpaced, Warmup: c.Warmup, Trades: c.Trades, Reads: c.Reads, Separate: c.Separate, Gateway: c.Gateway,
+		Depth: c.Depth, Gets: c.Gets, Scores: c.Scores, Busiest: c.Busiest, Boards: c.Boards,
 	}
 }

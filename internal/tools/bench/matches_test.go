@@ -22,7 +22,10 @@ func TestMatches(t *testing.T) {
 			if err := session.Load(t.Context(), workload.Dataset{Members: 1000, Players: 300, Matches: 3, MatchBytes: 16}); err != nil {
 				t.Fatal(err)
 			}
-			plan := match.Plan{Rate: 1, Unpaced: true, Trades: 50, Reads: 100, Servers: 8, Duration: 500 * time.Millisecond, Gateway: gateway}
+			plan := match.Plan{
+				Rate: 1, Unpaced: true, Trades: 50, Reads: 100, Gets: 50, Scores: 20, Busiest: 20, Boards: 2,
+				Servers: 4, Depth: 2, Duration: 500 * time.Millisecond, Gateway: gateway,
+			}
 			play := func() *match.Result {
 				result := must(session.Play(t.Context(), plan))
 				if err := result.Err(); err != nil {
@@ -32,7 +35,7 @@ func TestMatches(t *testing.T) {
 			}
 
 			testcluster.Eventually(t, func() error {
-				if result := play(); min(result.Matches.Count(), result.Trades.Count(), result.Reads.Count()) == 0 {
+				if result := play(); min(result.Matches.Count(), result.Trades.Count(), result.Reads.Count(), result.Gets.Count(), result.OtherScores.Count()) == 0 {
 					return errors.New("an operation of the mix has not run")
 				}
 				return nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -27,26 +28,18 @@ type (
 	block  = []client.Command
 )
 
-// drawPlayers fills a list with different players.
-func (r *run) drawPlayers(players []workload.ID) {
-	for filled := 0; filled < len(players); {
-		players[filled] = workload.ID(rand.N(r.data.Players))
-		if !slices.Contains(players[:filled], players[filled]) {
-			filled++
-		}
-	}
-}
-
-// playMatch gives each player the same number of points on the board, of experience and of gold.
+// playMatch gives each player the same number of points on each board, of experience and of gold.
 func (r *run) playMatch(s server) error {
 	var players lineup
 	var points [playersInMatch]int64
-	r.drawPlayers(players[:])
-	bySlot := make([]block, 1, 1+playersInMatch)
+	r.popularity.draw(players[:])
+	bySlot := make([]block, r.Boards, r.Boards+playersInMatch)
 	for i, player := range players {
 		points[i] = 1 + rand.N[int64](mostPoints)
 		history := workload.Key(player, workload.History)
-		bySlot[0] = append(bySlot[0], client.Command{"ZINCRBY", workload.BoardKey, points[i], workload.Name(player)})
+		for b, board := range boards[:r.Boards] {
+			bySlot[b] = append(bySlot[b], client.Command{"ZINCRBY", board, points[i], workload.Name(player)})
+		}
 		bySlot = append(bySlot, block{
 			{"HINCRBY", workload.Key(player, workload.Profile), workload.ExperienceField, points[i]},
 			{"INCRBY", workload.Key(player, workload.Wallet), points[i]},
@@ -67,7 +60,7 @@ func (r *run) playMatch(s server) error {
 // trade pays a price that is often more than the buyer has. The version keeps two trades from spending the same gold.
 func (r *run) trade(s server) error {
 	var pair [2]workload.ID
-	r.drawPlayers(pair[:])
+	r.popularity.draw(pair[:])
 	buyer, seller := workload.Key(pair[0], workload.Wallet), workload.Key(pair[1], workload.Wallet)
 	wallet, err := r.send(s, "", block{{"VERSION", buyer}, {"GET", buyer}})
 	if err != nil {
@@ -94,23 +87,82 @@ func (r *run) trade(s server) error {
 // readMatch looks at some players of the latest match, which is most likely under way.
 func (r *run) readMatch(s server) error {
 	players := cmp.Or(r.latest.Load(), &lineup{0, 1})[:playersInRead]
-	bySlot := make([]block, 1, 1+playersInRead)
+	bySlot := make([]block, r.Boards, r.Boards+playersInRead)
 	for _, player := range players {
-		score, own := standingReads(player)
-		bySlot[0], bySlot = append(bySlot[0], score), append(bySlot, own)
+		scores, own := r.standingReads(player)
+		for b, score := range scores {
+			bySlot[b] = append(bySlot[b], score)
+		}
+		bySlot = append(bySlot, own)
 	}
 	numbers, err := r.send(s, "", bySlot...)
 	if err != nil {
 		return err
 	}
 	for i, player := range players {
-		own := numbers[playersInRead+2*i:]
-		if seen := (standing{numbers[i], own[0], own[1]}); !r.accounts[player].allows(seen) {
+		own := numbers[r.Boards*playersInRead+2*i:]
+		seen := standing{experience: own[0], gold: own[1]}
+		for b := range r.Boards {
+			seen.scores[b] = numbers[b*playersInRead+i]
+		}
+		if !r.allows(player, seen) {
 			r.note(func(result *Result) { result.Halves++ })
 			break
 		}
 	}
 	return nil
+}
+
+// get reads one player's experience, which must include every match that has been acknowledged.
+func (r *run) get(s server) error {
+	var player [1]workload.ID
+	r.popularity.draw(player[:])
+	a := &r.accounts[player[0]]
+	least := a.opening.experience + a.points.Load()
+	_, own := r.standingReads(player[0])
+	experience, err := r.sendAlone(s, "", own[0])
+	if err == nil && experience < least {
+		return errStale
+	}
+	return err
+}
+
+var errStale = errors.New("a read has missed an acknowledged match")
+
+// scoreOn returns the operation that scores on one board, for a member who plays no matches.
+func (r *run) scoreOn(board string) func(server) error {
+	const guests = 1000
+	return func(s server) error {
+		_, err := r.sendAlone(s, r.ids.Next(), client.Command{"ZINCRBY", board, 1, "guest:" + strconv.Itoa(rand.N(guests))})
+		return err
+	}
+}
+
+// sendAlone runs a command outside any block, and returns the number that it answers.
+func (r *run) sendAlone(s server, id string, command client.Command) (number int64, err error) {
+	answered := make(chan struct{})
+	r.persist(func(done client.Callback) { s.sendAlone(id, command, done) }, func(reply client.Reply, failure error) {
+		if err = failure; err == nil {
+			number, err = reply.Int()
+		}
+		close(answered)
+	})
+	<-answered
+	return number, err
+}
+
+// persist repeats a request until it has an outcome, or the run's patience ends.
+func (r *run) persist(send func(client.Callback), done client.Callback) {
+	deadline := time.Now().Add(r.patience)
+	var receive client.Callback
+	receive = func(reply client.Reply, err error) {
+		if isTransient(err) && time.Now().Before(deadline) {
+			time.AfterFunc(retryPause, func() { send(receive) })
+			return
+		}
+		done(reply, err)
+	}
+	send(receive)
 }
 
 // send runs some slots' commands as one block, or as one for each slot, and returns the numbers in their replies.
@@ -121,18 +173,11 @@ func (r *run) send(s server, id string, bySlot ...block) ([]int64, error) {
 	numbers, errs := make([][]int64, len(bySlot)), make([]error, len(bySlot))
 	var answered sync.WaitGroup
 	answered.Add(len(bySlot))
-	deadline := time.Now().Add(r.patience)
 	for i, commands := range bySlot {
-		var done client.Callback
-		done = func(reply client.Reply, err error) {
-			if isTransient(err) && time.Now().Before(deadline) {
-				time.AfterFunc(retryPause, func() { s.send(id, commands, done) })
-				return
-			}
+		r.persist(func(done client.Callback) { s.send(id, commands, done) }, func(reply client.Reply, err error) {
 			numbers[i], errs[i] = numbersIn(reply, err, len(commands))
 			answered.Done()
-		}
-		s.send(id, commands, done)
+		})
 	}
 	answered.Wait()
 	return slices.Concat(numbers...), cmp.Or(errs...)

@@ -18,6 +18,8 @@ type Result struct {
 	// Seconds run from the end of the warm-up to the last reply.
 	Seconds                float64
 	Matches, Trades, Reads measure.Histogram
+	// Gets are single reads of an account. Scores are single updates of the first board, and OtherScores of the last, if there are several.
+	Gets, Scores, OtherScores measure.Histogram
 	// Conflicts counts the trades that were refused, since the buyer's wallet had changed.
 	Conflicts int
 	// Halves counts the reads that saw a part of a match.
@@ -59,6 +61,11 @@ func (r *Result) Print(w io.Writer) {
 	measure.PrintRow(w, "match", &r.Matches, r.Seconds)
 	measure.PrintRow(w, "trade", &r.Trades, r.Seconds)
 	measure.PrintRow(w, "read", &r.Reads, r.Seconds)
+	for i, times := range []*measure.Histogram{&r.Gets, &r.Scores, &r.OtherScores} {
+		if times.Count() > 0 {
+			measure.PrintRow(w, []string{"get", "score", "other"}[i], times, r.Seconds)
+		}
+	}
 	measure.Printf(w, "trades refused since the wallet had changed: %d\n", r.Conflicts)
 	measure.Printf(w, "reads that saw half a match: %d\n", r.Halves)
 	for _, text := range slices.Sorted(maps.Keys(r.Errors)) {

@@ -17,6 +17,8 @@ type server interface {
 	Close() error
 	// send starts a block. The ID is that of a write, or empty.
 	send(id string, commands block, done client.Callback)
+	// sendAlone starts a command outside any block.
+	sendAlone(id string, command client.Command, done client.Callback)
 }
 
 // connect returns servers that must be closed, even with an error.
@@ -52,12 +54,19 @@ func closeAll(servers []server) {
 
 type goServer struct{ *client.Client }
 
-func (s goServer) send(id string, commands block, done client.Callback) {
-	caller := s.Caller
-	if id != "" {
-		caller = caller.Once(id)
+func (s goServer) under(id string) client.Caller {
+	if id == "" {
+		return s.Caller
 	}
-	caller.SendMulti(context.Background(), done, commands...)
+	return s.Once(id)
+}
+
+func (s goServer) send(id string, commands block, done client.Callback) {
+	s.under(id).SendMulti(context.Background(), done, commands...)
+}
+
+func (s goServer) sendAlone(id string, command client.Command, done client.Callback) {
+	s.under(id).Send(context.Background(), done, command...)
 }
 
 type plainServer struct{ *stock.Client }
@@ -65,14 +74,23 @@ type plainServer struct{ *stock.Client }
 func (s plainServer) send(id string, commands block, done client.Callback) {
 	const usualCommandBytes = 128
 	wire := resp.AppendCommand(make([]byte, 0, usualCommandBytes*len(commands)), "MULTI")
-	for i, command := range commands {
-		if i == 0 && id != "" {
-			command = append(client.Command{"ONCE", id}, command...)
-		}
-		wire = resp.AppendCommandHeader(wire, len(command))
-		for _, word := range command {
-			wire = stock.AppendWord(wire, word)
-		}
+	for _, command := range commands {
+		wire, id = appendCommand(wire, id, command), ""
 	}
 	s.SendBlock("", resp.AppendCommand(wire, "EXEC"), len(commands), done)
+}
+
+func (s plainServer) sendAlone(id string, command client.Command, done client.Callback) {
+	s.Send("", appendCommand(nil, id, command), done)
+}
+
+func appendCommand(wire []byte, id string, command client.Command) []byte {
+	if id != "" {
+		command = append(client.Command{"ONCE", id}, command...)
+	}
+	wire = resp.AppendCommandHeader(wire, len(command))
+	for _, word := range command {
+		wire = stock.AppendWord(wire, word)
+	}
+	return wire
 }
