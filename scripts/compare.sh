@@ -10,7 +10,7 @@ usage: scripts/compare.sh [options] SYSTEM [BENCH-ARGUMENTS...]
 SYSTEM is one of
   tallow-plain     5 nodes and 3 controllers, through plain RESP
   tallow           the same, through the Go client's tagged replies
-  tallow-gateway   the same, through one gateway
+  tallow-gateway   the same, through gateways
   valkey           3 shards with 2 replicas each, asynchronous
   valkey-durable   the same, with appendfsync always and WAITAOF 1 1
 
@@ -21,7 +21,10 @@ In place of one, the word restart stops all of Tallow's nodes and starts them ag
 options:
   --server-cores LIST      cores for all of the system's processes (0-7)
   --generator-cores LIST   cores for the load generator (8 to the last)
-  --gateway-cores LIST     cores for the gateway (the server cores)
+  --node-cores 'LIST...'   cores for each node in turn; the last list is for all the rest (the server cores)
+  --gateway-cores 'LIST...'  the same for the gateways
+  --gateways N             how many gateways (1)
+  --gateway-flags 'FLAGS'  more flags for `tallow gateway`
   --load 'ARGUMENTS'       for `tallow bench load` (--full)
   --tallow PATH            the binary that serves (default: the generator's)
   --generator PATH         the binary that generates load (default: built from this tree)
@@ -33,7 +36,7 @@ options:
   --valkey-bin DIR         where valkey-server and valkey-cli are (default: on PATH)
   --io-threads N           Valkey's io-threads (1)
   --pin CORES              give each Valkey primary this many server cores, and the replicas the rest (0: no pinning)
-  --port N                 the first loopback port to use; it takes 20, and 2 more for each node past 8 (7400)
+  --port N                 the first loopback port to use; it takes 2 for each node, 1 for each gateway and 3, or 20 at least (7400)
   --dir DIR                where the temporary data goes ($TMPDIR); use a real disk
 TEXT
 }
@@ -44,7 +47,10 @@ fail() {
 }
 
 server_cores=0-7
-gateway_cores=
+node_cores=()
+gateway_cores=()
+gateways=1
+gateway_flags=()
 generator_cores="8-$(($(getconf _NPROCESSORS_ONLN) - 1))"
 load=(--full)
 tallow=
@@ -65,7 +71,10 @@ while [[ ${1:-} == -* ]]; do
   case $1 in
     --server-cores) server_cores=$2 ;;
     --generator-cores) generator_cores=$2 ;;
-    --gateway-cores) gateway_cores=$2 ;;
+    --node-cores) read -ra node_cores <<<"$2" ;;
+    --gateway-cores) read -ra gateway_cores <<<"$2" ;;
+    --gateways) gateways=$2 ;;
+    --gateway-flags) read -ra gateway_flags <<<"$2" ;;
     --load) read -ra load <<<"$2" ;;
     --tallow) tallow=$2 ;;
     --generator) generator=$2 ;;
@@ -88,8 +97,10 @@ shift
 (($# > 0)) || set -- search finale --full
 [[ $nodes =~ ^([3-9]|[1-9][0-9])$ ]] || fail "--nodes must be from 3 to 99"
 [[ $port =~ ^[1-9][0-9]*$ ]] || fail "--port must be a number"
-gateway_cores=${gateway_cores:-$server_cores}
-for cores in "$server_cores" "$gateway_cores" "$generator_cores"; do
+[[ $gateways =~ ^[1-9][0-9]?$ ]] || fail "--gateways must be from 1 to 99"
+((${#node_cores[@]} > 0)) || node_cores=("$server_cores")
+((${#gateway_cores[@]} > 0)) || gateway_cores=("$server_cores")
+for cores in "$server_cores" "${node_cores[@]}" "${gateway_cores[@]}" "$generator_cores"; do
   taskset -c "$cores" true || fail "cannot run on cores $cores; see --help"
 done
 
@@ -99,10 +110,11 @@ unset TALLOW_PASSWORD
 work=$(mktemp -d "$parent/tallow-compare.XXXXXX")
 pids=()
 failovers_at_load=0
-# Ports go to the nodes' clients, then their peers, the controllers and the gateway.
+# Ports go to the nodes' clients, then their peers, the controllers and the gateways.
 peer_port=$((port + nodes))
 controller_port=$((peer_port + nodes))
-gateway=127.0.0.1:$((controller_port + 3))
+gateway_port=$((controller_port + 3))
+gateway=$(seq -s , -f 127.0.0.1:%g "$gateway_port" $((gateway_port + gateways - 1)))
 controllers="127.0.0.1:$controller_port,127.0.0.1:$((controller_port + 1)),127.0.0.1:$((controller_port + 2))"
 
 clean_up() {
@@ -139,7 +151,7 @@ listening() { (: <>"/dev/tcp/127.0.0.1/$1") 2>/dev/null; }
 
 start_nodes() {
   for ((i = 0; i < nodes; i++)); do
-    serve "n$i" "$tallow" node --name "n$i" --machine "m$i" --dir "$work/n$i" --controllers "$controllers" \
+    server_cores=${node_cores[i]:-${node_cores[-1]}} serve "n$i" "$tallow" node --name "n$i" --machine "m$i" --dir "$work/n$i" --controllers "$controllers" \
       --listen "127.0.0.1:$((port + i))" --peer-listen "127.0.0.1:$((peer_port + i))" "${node_flags[@]}"
   done
 }
@@ -164,8 +176,11 @@ start_tallow() {
   await listening "$port"
   timeout 60 "$tallow" init --controllers "$controllers" --nodes "$nodes" --partitions 4096 >&2
   if [[ $system == tallow-gateway || -n $companion ]]; then
-    server_cores=$gateway_cores serve gateway "$tallow" gateway --listen "$gateway" --seeds "127.0.0.1:$port"
-    await listening "${gateway#*:}"
+    for ((i = 0; i < gateways; i++)); do
+      server_cores=${gateway_cores[i]:-${gateway_cores[-1]}} serve "g$i" "$tallow" gateway \
+        --listen "127.0.0.1:$((gateway_port + i))" --seeds "127.0.0.1:$port" "${gateway_flags[@]}"
+    done
+    for ((i = 0; i < gateways; i++)); do await listening $((gateway_port + i)); done
   fi
 }
 
@@ -210,7 +225,7 @@ report_strain() {
   for pid in "${pids[@]:3}"; do
     peaks+=" $(awk '/^VmHWM/ { print int($2 / 1024) }' "/proc/$pid/status" 2>/dev/null || echo gone)"
   done
-  echo "so far: $(failovers) failover steps since the load; peak MiB of the nodes and any gateway:$peaks" >&2
+  echo "so far: $(failovers) failover steps since the load; peak MiB of the nodes and any gateways:$peaks" >&2
 }
 
 failovers() { echo $(($(cat "$work"/c?.log | grep -cw failover) - failovers_at_load)); }
@@ -251,7 +266,7 @@ accompany() {
   [[ -z $companion ]] || TALLOW=$tallow SEEDS=127.0.0.1:$port CONTROLLERS=$controllers GATEWAY=$gateway taskset -c "$generator_cores" "$companion" "$1"
 }
 
-for ((i = 0; i < 20 || port + i <= controller_port + 3; i++)); do
+for ((i = 0; i < 20 || port + i < gateway_port + gateways; i++)); do
   ! listening $((port + i)) || fail "port $((port + i)) is in use; choose others with --port"
 done
 if [[ -z $generator ]]; then

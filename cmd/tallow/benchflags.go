@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 	"time"
 
 	"lanternfall.example/tallow/client"
@@ -35,7 +36,7 @@ type benchTargetFlags struct {
 	Seeds      addressList   `group:"Store" default:"127.0.0.1:6383" placeholder:"ADDRS" help:"Client ports of some nodes (default: the first of tallow dev)."`
 	Target     bench.Target  `group:"Store" default:"tallow" enum:"tallow,tallow-plain,tallow-gateway,valkey,valkey-durable" help:"One of ${enum}."`
 	Timeout    time.Duration `group:"Store" default:"2m" help:"How long a request is retried."`
-	QuietAfter time.Duration `group:"Store" help:"How long a node may be silent before a game server turns to a backup (default: the client's)."`
+	QuietAfter time.Duration `group:"Store" help:"How long a node may be silent before a Go client turns to a backup (default: the client's)."`
 	loginFlags
 	dialTLSFlags
 }
@@ -121,7 +122,10 @@ type benchWorkloadFlags struct {
 	ActivePlayers int           `group:"Load" placeholder:"N" help:"Players that the game workload touches (all)."`
 	ColdLogins    int           `group:"Load" placeholder:"N" help:"Logins a second by the other players, on top of the rate."`
 	Uncache       localPath     `group:"Load" placeholder:"FOLDER" help:"Keep dropping the tables of the nodes under this folder from the page cache."`
-	Gateway       string        `group:"Store" placeholder:"HOST:PORT" help:"Where the game servers of the target tallow-gateway connect."`
+	Slice         int           `group:"Load" placeholder:"EDGES" help:"Send all the updates, but only the reads of one in so many edges, from the game servers at one edge or gateway."`
+	Gateway       addressList   `group:"Store" placeholder:"ADDRS" help:"Where the game servers of the target tallow-gateway connect, each to one."`
+	NoIDs         bool          `group:"Load" name:"no-ids" help:"Send writes without request IDs, for tallow-plain and tallow-gateway."`
+	Spin          bool          `group:"Load" help:"Poll instead of sleeping, on all the generator's cores but one. It needs cores of its own, and a target other than tallow."`
 	GiveUpAfter   time.Duration `group:"Load" help:"How long game servers wait in silence before they resend under the same request IDs, up to three times (default: they wait)."`
 	Patient       bool          `group:"Load" help:"Have game servers wait out refusals for overload, which otherwise become errors."`
 	Even          bool          `group:"Load" help:"Send at a constant rate, without the peaks and clumps."`
@@ -156,12 +160,13 @@ func (f *benchWorkloadFlags) plan() bench.Plan {
 	return bench.Plan{
 		Schedule: workload.Schedule{
 			Mix: f.Workload, Seed: f.Seed, Rate: cmp.Or(f.Rate, preset.Schedule.Rate),
-			ActivePlayers: f.ActivePlayers, ColdLogins: f.ColdLogins,
+			ActivePlayers: f.ActivePlayers, ColdLogins: f.ColdLogins, Slice: f.Slice,
 		},
 		Shape:    workload.Shape{Even: f.Even},
-		Habits:   bench.Habits{Gateway: f.Gateway, GiveUpAfter: f.GiveUpAfter},
+		Habits:   bench.Habits{Gateways: strings.Join(f.Gateway, ","), NoIDs: f.NoIDs, GiveUpAfter: f.GiveUpAfter},
 		Servers:  cmp.Or(f.Servers, preset.Servers),
 		Patient:  f.Patient,
+		Spin:     f.Spin,
 		Warmup:   f.Warmup,
 		Duration: cmp.Or(f.Duration, preset.Duration),
 		Share:    parallel.Whole,

@@ -107,7 +107,7 @@ func TestRuns(t *testing.T) {
 		"veterans":                testVeterans,
 		"echo":                    testEcho,
 		"reconnect":               testReconnect,
-		"on event loops":          testEventLoops,
+		"a slice":                 testSlice,
 		"interrupted":             testInterruptedRun,
 		"killed":                  testKilledRun,
 		"rolled back":             testRolledBackStore,
@@ -137,17 +137,15 @@ func testRepeatedRuns(t *testing.T, session *Session) {
 	}
 }
 
-func testEventLoops(t *testing.T, session *Session) {
+func testSlice(t *testing.T, session *Session) {
 	plan := testPlan()
-	plan.Schedule.Mix, plan.Schedule.Rate = workload.Event, 2*loopsAbove
-	plan.Duration, plan.ReconnectAfter = 20*time.Millisecond, 10*time.Millisecond
-	requireRight(t, runAndVerify(t, session, plan))
-	if len(session.loops) == 0 {
-		t.Error("a fast run has no event loops")
-	}
-	requireRight(t, runAndVerify(t, session, testPlan()))
-	if len(session.loops) != 0 {
-		t.Error("a slow run has kept the event loops")
+	plan.Schedule = workload.Schedule{Mix: workload.Event, Seed: 1, Rate: 40_000, Slice: 10}
+	plan.Spin = true
+	result := runAndVerify(t, session, plan)
+	requireRight(t, result)
+	updates := result.Figures.Operations[workload.ScoreUpdate.String()].Count()
+	if reads := result.Figures.All().Count() - updates; updates < 1000 || reads < updates/6 || reads > updates/2 {
+		t.Errorf("a tenth of three reads for each update comes to %d for %d", reads, updates)
 	}
 }
 
@@ -247,11 +245,11 @@ func testEcho(t *testing.T, session *Session) {
 func testReconnect(t *testing.T, session *Session) {
 	plan := testPlan()
 	requireRight(t, runAndVerify(t, session, plan))
-	before := session.servers[0].sender.(goSender)
+	before := session.servers[0].sender
 	plan.ReconnectAfter = time.Millisecond
 	requireRight(t, runAndVerify(t, session, plan))
-	if _, err := before.Do(t.Context(), "PING"); !errors.Is(err, client.ErrClosed) {
-		t.Errorf("the first client gives %v", err)
+	if session.servers[0].sender == before {
+		t.Error("the first client is still in use")
 	}
 }
 

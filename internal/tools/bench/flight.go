@@ -3,24 +3,27 @@ package bench
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/tools/bench/ledger"
+	"lanternfall.example/tallow/internal/tools/bench/stock"
 	"lanternfall.example/tallow/internal/tools/bench/workload"
 )
 
 // A flight is an operation from its sending to its outcome. Flights are reused, since
 // a collection stops lanes for milliseconds, and new memory costs a page fault.
 type flight struct {
-	lane     *lane
-	server   *connection
-	ticket   ledger.Ticket
-	node, id string
-	due      time.Duration
-	room     workload.Room
+	message
+	lane   *lane
+	server *connection
+	ticket ledger.Ticket
+	node   string
+	due    time.Duration
+	room   workload.Room
+	text   []byte // of an echo
 	// done is end, bound once.
 	done client.Callback
 }
@@ -39,21 +42,22 @@ func newFlight() *flight {
 // send ignores cancellation, so that an interrupted run still learns every outcome.
 func (l *lane) send(from *gameServer, op workload.Operation, due time.Duration) {
 	f := newFlight()
-	command := l.data.CommandIn(&f.room, op)
-	key := command[1].(string)
-	f.lane, f.server, f.due, f.id = l, from.borrow(), due, ""
-	f.node = cmp.Or(f.server.Primary(key), "no routes yet")
+	f.command, f.id = l.data.CommandIn(&f.room, op), f.id[:0]
+	f.key, f.isWrite = f.command[1].(string), op.Kind.IsWrite() && !l.echo
+	f.lane, f.server, f.due = l, from.borrow(), due
+	f.node = cmp.Or(f.server.Primary(f.key), "no routes yet")
 	if l.echo {
-		command, f.ticket = []any{"ECHO", asText(command)}, ledger.Ticket{Operation: op}
+		f.text = appendText(f.text[:0], f.command)
+		f.command, f.ticket = append(f.command[:0], "ECHO", f.text), ledger.Ticket{Operation: op}
 	} else {
 		f.ticket = l.checker.Begin(l.number, op)
 	}
-	if l.ids != nil && op.Kind.IsWrite() && !l.echo {
-		f.id = l.ids.Next()
+	if l.ids != nil && f.isWrite {
+		f.id = l.ids.Append(f.id, requestid.Dating{Time: l.origin.Add(due).UnixMilli()})
 	}
 	l.unanswered.Add(1)
 	l.backlog.Add(1)
-	f.server.send(key, f.id, command, f.done)
+	f.server.send(&f.message, f.done)
 }
 
 func (f *flight) end(reply client.Reply, err error) {
@@ -66,8 +70,8 @@ func (f *flight) end(reply client.Reply, err error) {
 	if err != nil && !isShed(err) {
 		l.faults.Add(1)
 	}
-	if f.id != "" && errors.Is(err, client.ErrUnknown) {
-		l.doubts.add(doubtfulWrite{f.ticket, f.id})
+	if len(f.id) > 0 && errors.Is(err, client.ErrUnknown) {
+		l.doubts.add(doubtfulWrite{f.ticket, string(f.id)})
 	} else if !l.echo {
 		l.checker.End(f.ticket, reply, err)
 	}
@@ -80,15 +84,10 @@ func (f *flight) end(reply client.Reply, err error) {
 	l.unanswered.Done()
 }
 
-// asText runs a command's words together, to make an echo of about its size.
-func asText(command []any) []byte {
-	text := make([]byte, 0, 256)
+// appendText runs a command's words together, to make an echo of about its size.
+func appendText(text []byte, command []any) []byte {
 	for _, word := range command {
-		if bytes, isBytes := word.([]byte); isBytes {
-			text = append(text, bytes...)
-		} else {
-			text = fmt.Append(text, word)
-		}
+		text = stock.AppendWord(text, word)
 	}
 	return text
 }

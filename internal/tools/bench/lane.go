@@ -1,16 +1,15 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"lanternfall.example/tallow/internal/proto/requestid"
-	"lanternfall.example/tallow/internal/sys/wait"
 	"lanternfall.example/tallow/internal/tools/bench/ledger"
 	"lanternfall.example/tallow/internal/tools/bench/measure"
 	"lanternfall.example/tallow/internal/tools/bench/workload"
@@ -18,9 +17,6 @@ import (
 
 // longestSleep bounds how long a lane can miss a cancellation.
 const longestSleep = 50 * time.Millisecond
-
-// serveEvery is how long a lane may leave its event loop unserved, which adds to the latencies.
-const serveEvery = 50 * time.Microsecond
 
 // lane sends one stream of the schedule through its share of the game
 // servers. A few lanes keep time for thousands of servers, which costs far
@@ -38,9 +34,11 @@ type lane struct {
 	// ids is set if the game servers make their own request IDs.
 	ids *requestid.Generator
 	*outcomes
-	// loop is the event loop that the lane runs on, if any.
-	loop   *wait.ClientLoop
-	served time.Time
+	loop   loop
+	spin   bool
+	served time.Duration // when the loop last was
+	// readers, in a slice, are the only servers that send reads.
+	readers []*gameServer
 
 	unanswered sync.WaitGroup
 	backlog    atomic.Int64
@@ -70,11 +68,15 @@ func (l *lane) openLoop(ctx context.Context, arrivals *workload.Arrivals, to tim
 		if maxBacklog > 0 && l.backlog.Load() > maxBacklog {
 			return false
 		}
-		server := l.servers[random.IntN(len(l.servers))]
+		drawn := random.Int()
 		l.probe.Sent(due, l.now())
 		for range bursts {
-			for _, op := range l.stream.Next() {
-				l.send(server, op, due)
+			burst, servers := l.stream.Next(), l.servers
+			if l.readers != nil && !burst[0].Kind.IsWrite() {
+				servers = l.readers
+			}
+			for _, op := range burst {
+				l.send(servers[drawn%len(servers)], op, due)
 			}
 		}
 	}
@@ -85,35 +87,36 @@ func (l *lane) closedLoop(ctx context.Context, from, to time.Duration, depth int
 	l.window = make(chan struct{}, depth)
 	for l.sleepUntil(ctx, from) && l.now() < to {
 		for _, op := range l.stream.Next() {
-			l.window <- struct{}{}
+			l.enterWindow()
 			l.send(l.servers[0], op, l.now())
 		}
 	}
 }
 
-// sleepUntil sleeps in the kernel, because an idle Go runtime rounds its
-// timers up to a millisecond. It reports false once ctx is done.
+// enterWindow waits for room. A fleet's replies come only while the lane serves it.
+func (l *lane) enterWindow() {
+	for _, isFleet := l.loop.(fleetLoop); isFleet && len(l.window) == cap(l.window); {
+		l.loop.Serve(longestSleep, false)
+	}
+	l.window <- struct{}{}
+}
+
+// sleepUntil serves the lane's loop meanwhile, and now and then even if the lane is behind. It reports false once ctx is done.
 func (l *lane) sleepUntil(ctx context.Context, due time.Duration) bool {
-	for ctx.Err() == nil {
-		longest := longestSleep
-		if l.loop != nil {
-			l.serveLoop(due)
-			longest = serveEvery
-		}
-		left := due - l.now()
-		if left <= 0 {
+	for now := l.now(); ctx.Err() == nil; {
+		if now >= due && now-l.served < serveEvery {
 			return true
 		}
-		timeout := unix.NsecToTimeval(int64(min(left, longest)))
-		_, _ = unix.Select(0, nil, nil, nil, &timeout) // if interrupted, the loop sleeps again
+		l.loop.Serve(min(due-now, longestSleep), l.spin)
+		now = l.now()
+		l.served = now
 	}
 	return false
 }
 
-// serveLoop writes what has been sent and reads the replies: before every sleep, and now and then while the lane is behind.
-func (l *lane) serveLoop(due time.Duration) {
-	if now := time.Now(); now.Sub(l.origin) < due || now.Sub(l.served) >= serveEvery {
-		l.loop.Serve()
-		l.served = time.Now()
-	}
+// atOneEdge returns the servers that reach the board at the lowest address, which all lanes and shards agree on.
+func atOneEdge(servers []*gameServer) []*gameServer {
+	edgeOf := func(server *gameServer) string { return server.Primary(workload.BoardKey) }
+	edge := edgeOf(slices.MinFunc(servers, func(a, b *gameServer) int { return cmp.Compare(edgeOf(a), edgeOf(b)) }))
+	return slices.DeleteFunc(slices.Clone(servers), func(server *gameServer) bool { return edgeOf(server) != edge })
 }

@@ -13,6 +13,9 @@ import (
 // ratePerLane is well below what one goroutine can send without running late.
 const ratePerLane = 15_000
 
+// mostLanes is where more would only contend for the checker.
+const mostLanes = 16
+
 // loopsAbove is the rate beyond which event loops drive the Go clients. Left to itself, a client starts two goroutines
 // for a lone request, which is nothing to a game server and too much for one process that plays thousands.
 const loopsAbove = 50_000
@@ -45,6 +48,9 @@ type Plan struct {
 	ReconnectAfter time.Duration
 	// Patient has the game servers wait out refusals for overload.
 	Patient bool
+	// Spin has stock clients' lanes poll instead of sleeping. That takes the generator's wake-ups out of
+	// the latencies, and is off by default because it needs cores of its own: see journal/lean-generator.md.
+	Spin bool
 	Habits
 
 	onLoops bool // each lane has an event loop, which also drives its servers' clients
@@ -52,26 +58,32 @@ type Plan struct {
 
 // Habits say how game servers reach the store, and what they do when it keeps them waiting.
 type Habits struct {
-	// Gateway is the address for the target TallowGateway.
-	Gateway string
+	// Gateways are the addresses for the target TallowGateway, between commas. Each game server keeps to one.
+	Gateways string
+	// NoIDs has stock clients send their writes without request IDs.
+	NoIDs bool
 	// GiveUpAfter, if set, is how long they wait in silence before they send their requests again.
 	GiveUpAfter time.Duration
 }
 
 func (h Habits) validate(target Target) error {
 	switch {
-	case (h.Gateway != "") != (target == TallowGateway):
+	case (h.Gateways != "") != (target == TallowGateway):
 		return errors.New("a gateway's address and the target tallow-gateway need each other")
 	case h.GiveUpAfter < 0:
 		return errors.New("the time to give up after must not be negative")
+	case h.NoIDs && target == Tallow:
+		return errors.New("the Go client always has request IDs; use the target tallow-plain or tallow-gateway")
 	case h.GiveUpAfter > 0 && target.isValkey():
 		return errors.New("without request IDs, writes cannot be sent again")
 	}
 	return nil
 }
 
-// resend reports whether the game servers date their own request IDs and retry under them.
-func (h Habits) resend() bool { return h != Habits{} }
+// ownIDs reports whether the game servers make their writes' request IDs. Otherwise the Go client does, or there are none.
+func (h Habits) ownIDs(target Target) bool {
+	return h.GiveUpAfter > 0 && target == Tallow || (target == TallowPlain || target == TallowGateway) && !h.NoIDs
+}
 
 // Validate reports why the plan cannot run on the dataset.
 func (p Plan) Validate(data workload.Dataset) error {
@@ -102,27 +114,23 @@ func (p Plan) ownServers() int { return (p.Servers + p.Shards - 1 - p.Shard) / p
 
 // callsForLoops reports whether the plan is a fast open loop of Go clients.
 func (p Plan) callsForLoops() bool {
-	return p.Pipeline == 0 && !p.resend() && p.Schedule.Rate/p.Shards > loopsAbove && runtime.GOOS == "linux"
+	return p.Pipeline == 0 && p.GiveUpAfter == 0 && p.Schedule.Rate/p.Shards > loopsAbove && runtime.GOOS == "linux"
 }
 
-// loops leaves a core to the clients' timers and the recorder.
-func (p Plan) loops() int {
-	if !p.onLoops {
-		return 0
-	}
-	const most = 16
-	return min(max(runtime.GOMAXPROCS(0)-1, 1), most, p.ownServers())
-}
-
-// lanes leaves at least half of the cores to clients that drive themselves, since a sleeping
-// lane holds on to its core for a while.
+// lanes leaves a core to timers and the recorder. Clients that drive themselves get
+// at least half of the cores, since a sleeping lane holds on to its own for a while.
 func (p Plan) lanes() int {
-	if p.Pipeline > 0 {
-		return p.ownServers()
-	}
-	if p.onLoops {
-		return p.loops()
-	}
 	rate := int(float64(p.Schedule.Rate) * max(p.Shape.Surge, 1))
-	return min(rate/p.Shards/ratePerLane+1, max(runtime.GOMAXPROCS(0)/2, 1), p.ownServers())
+	needed, cores := rate/p.Shards/ratePerLane+1, runtime.GOMAXPROCS(0)
+	switch {
+	case p.Pipeline > 0:
+		return p.ownServers()
+	case !p.onLoops:
+		cores /= 2
+	case p.Spin:
+		needed, cores = mostLanes, cores-1
+	default:
+		needed, cores = min(needed, mostLanes), cores-1
+	}
+	return min(needed, max(cores, 1), p.ownServers())
 }

@@ -7,69 +7,21 @@ import (
 	"sync/atomic"
 
 	"lanternfall.example/tallow/client"
-	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/tools/bench/fleet"
 	"lanternfall.example/tallow/internal/tools/bench/ledger"
-	"lanternfall.example/tallow/internal/tools/bench/stock"
 )
 
-// This file plays game servers that give up on a request and send it again at once, under the same ID.
-
-// maxAttempts is how often go-redis sends a request by default.
-const maxAttempts = 4
-
-// A sender is a game server's client.
-type sender interface {
-	Primary(key string) string
-	Connect(context.Context) error
-	Close() error
-	// send starts a command whose first key is given. The ID is that of a write, or empty.
-	send(key, id string, command []any, done client.Callback)
-	resends() uint64
-}
-
-// goSender is Tallow's own client, which retries by itself.
-type goSender struct{ *client.Client }
-
-func (s goSender) send(key, id string, command []any, done client.Callback) {
-	caller := s.At(key)
-	if id != "" {
-		caller = caller.Once(id)
-	}
-	caller.Send(context.Background(), done, command...)
-}
-
-func (s goSender) resends() uint64 { return s.Stats().Resends }
-
-type stockSender struct{ *stock.Client }
-
-func (s stockSender) send(key, id string, command []any, done client.Callback) {
-	var room [512]byte
-	var wire []byte
-	if id == "" {
-		wire = resp.AppendCommandHeader(room[:0], len(command))
-	} else {
-		wire = resp.AppendCommandHeader(room[:0], len(command)+2)
-		wire = resp.AppendArgument(resp.AppendArgument(wire, "ONCE"), id)
-	}
-	for _, word := range command {
-		wire = stock.AppendWord(wire, word)
-	}
-	s.Send(key, wire, done)
-}
-
-func (stockSender) resends() uint64 { return 0 }
+// This file plays Go clients that give up on a request and send it again at once, under the same ID, and settles what stays in doubt.
 
 // A resender wraps a sender in the retries of an impatient game server.
 type resender struct {
 	sender
-	// afterRefusals is for a client with no retries of its own. Another has spent its own by then.
-	afterRefusals bool
-	count         atomic.Uint64
+	count atomic.Uint64
 }
 
-func (r *resender) resends() uint64 { return r.sender.resends() + r.count.Load() }
+func (r *resender) Resends() uint64 { return r.sender.Resends() + r.count.Load() }
 
-func (r *resender) send(key, id string, command []any, done client.Callback) {
+func (r *resender) send(m *message, done client.Callback) {
 	attempts, doubtful := 1, false
 	var answered client.Callback
 	answered = func(reply client.Reply, err error) {
@@ -77,35 +29,25 @@ func (r *resender) send(key, id string, command []any, done client.Callback) {
 			done(reply, nil)
 			return
 		}
-		doubtful = doubtful || id != "" && leavesDoubt(err)
+		unknown := errors.Is(err, client.ErrUnknown)
+		doubtful = doubtful || len(m.id) > 0 && unknown
 		switch {
-		case attempts < maxAttempts && r.retries(err):
+		case attempts < fleet.FewAttempts && (unknown || errors.Is(err, client.ErrUnavailable)):
 			attempts++
 			r.count.Add(1)
-			r.sender.send(key, id, command, answered)
+			r.sender.send(m, answered)
 		case doubtful:
 			done(nil, client.ErrUnknown)
 		default:
 			done(nil, err)
 		}
 	}
-	r.sender.send(key, id, command, answered)
-}
-
-func (r *resender) retries(err error) bool {
-	if leavesDoubt(err) || errors.Is(err, client.ErrUnavailable) {
-		return true
-	}
-	return r.afterRefusals && (errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.Error("MOVED")))
-}
-
-func leavesDoubt(err error) bool {
-	return errors.Is(err, stock.ErrNoReply) || errors.Is(err, client.ErrUnknown)
+	r.sender.send(m, answered)
 }
 
 // isShed reports whether an error is one with which a store may answer more load than it can carry.
 func isShed(err error) bool {
-	return errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnavailable) || leavesDoubt(err)
+	return errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknown)
 }
 
 // A doubtfulWrite is one whose game server never learned its outcome.

@@ -34,7 +34,7 @@ func (s *Session) run(ctx context.Context, plan Plan, progress io.Writer) (*Resu
 	if err := cmp.Or(plan.Validate(data), plan.validate(s.target)); err != nil {
 		return nil, err
 	}
-	plan.onLoops = plan.callsForLoops() && s.options.TLS == nil
+	plan.onLoops = s.target != Tallow || plan.callsForLoops() && s.options.TLS == nil
 	if err := s.connectServers(ctx, plan); err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func (s *Session) drive(ctx context.Context, plan Plan, data workload.Dataset, c
 		origin = origin.Add(time.Until(plan.StartAt)) // keeps the monotonic reading
 	}
 	recorder := measure.StartRecorder(origin, plan.lanes(), progress)
-	stopMeter := meterProcessor(origin)
+	stopMeter := s.meterProcessor(origin)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if plan.ReconnectAfter > 0 {
@@ -101,13 +101,13 @@ func (s *Session) drive(ctx context.Context, plan Plan, data workload.Dataset, c
 		l := &lane{
 			number: number, data: data, checker: checker, probe: probe, origin: origin, echo: plan.Echo, maxP99: plan.MaxP99, outcomes: ended,
 			stream:  workload.NewStream(data, plan.Schedule, plan.Shard, number),
-			servers: s.serversOf(number, count),
+			servers: s.serversOf(number, count), loop: s.loops[number], spin: plan.Spin, served: -plan.Warmup,
 		}
-		if plan.resend() {
+		if plan.ownIDs(s.target) {
 			l.ids = requestid.NewGenerator()
 		}
 		sending.Add(1)
-		s.start(l, func() {
+		l.loop.start(func() {
 			if !l.follow(ctx, plan, count) {
 				gaveUp.Store(true)
 				stop()
@@ -126,24 +126,14 @@ func (s *Session) drive(ctx context.Context, plan Plan, data workload.Dataset, c
 	return figures, gaveUp.Load()
 }
 
-// start runs a lane's work on its event loop, or else on a goroutine.
-func (s *Session) start(l *lane, work func()) {
-	if s.loops == nil {
-		go work()
-		return
-	}
-	l.loop = s.loops[l.number]
-	l.loop.Post(func() {
-		defer pin(l.number, len(s.loops))()
-		work()
-	})
-}
-
 // follow sends the share of the plan that falls to one of so many lanes.
 func (l *lane) follow(ctx context.Context, plan Plan, lanes int) (keptUp bool) {
 	if plan.Pipeline > 0 {
 		l.closedLoop(ctx, -plan.Warmup, plan.Duration, plan.Pipeline)
 		return true
+	}
+	if plan.Schedule.Slice > 0 {
+		l.readers = atOneEdge(l.servers)
 	}
 	share := 1 / float64(plan.Shards*lanes)
 	maxBacklog := int64(plan.MaxBacklog.Seconds() * float64(plan.Schedule.Rate) * share)
@@ -153,21 +143,25 @@ func (l *lane) follow(ctx context.Context, plan Plan, lanes int) (keptUp bool) {
 }
 
 // meterProcessor measures this process's CPU time from a moment until stop is
-// called, and the share of its cores that this comes to.
-func meterProcessor(from time.Time) (stop func() (used time.Duration, busy float64)) {
+// called, and the share of its cores that this comes to. Spinning does not count.
+func (s *Session) meterProcessor(from time.Time) (stop func() (used time.Duration, busy float64)) {
 	before := make(chan time.Duration, 1)
-	timer := time.AfterFunc(time.Until(from), func() { before <- processorTime() })
+	timer := time.AfterFunc(time.Until(from), func() { before <- s.processorTime() })
 	return func() (time.Duration, float64) {
 		if timer.Stop() {
 			return 0, 0
 		}
-		used := processorTime() - <-before
+		used := max(s.processorTime()-<-before, 0)
 		return used, used.Seconds() / time.Since(from).Seconds() / float64(runtime.GOMAXPROCS(0))
 	}
 }
 
-func processorTime() time.Duration {
+func (s *Session) processorTime() time.Duration {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only on a bad argument
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	used := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	for _, loop := range s.loops {
+		used -= loop.Spun()
+	}
+	return used
 }

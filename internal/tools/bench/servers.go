@@ -4,16 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strconv"
+	"strings"
 	"sync"
 	"time"
 
-	"lanternfall.example/tallow/client"
-	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/sys/wait"
+	"lanternfall.example/tallow/internal/tools/bench/fleet"
 	"lanternfall.example/tallow/internal/tools/bench/measure"
 	"lanternfall.example/tallow/internal/tools/bench/parallel"
-	"lanternfall.example/tallow/internal/tools/bench/stock"
 )
 
 const connectWorkers = 32
@@ -22,8 +21,8 @@ const connectWorkers = 32
 type gameServer struct {
 	mutex sync.Mutex // guards the pointer below while a run lasts
 	*connection
-	loop           *wait.ClientLoop // drives its clients, unless it is nil
-	earlierResends uint64           // by the clients that it has replaced
+	loop           loop
+	earlierResends uint64 // by the clients that it has replaced
 }
 
 // connection is a client, with its own sockets and routes, and a count of the requests that need it.
@@ -32,19 +31,25 @@ type connection struct {
 	inUse sync.WaitGroup
 }
 
+// setup is what decides how game servers are made.
+type setup struct {
+	servers, lanes int
+	onLoops        bool
+	patient        bool // as a closed loop is, which bounds its own load
+	Habits
+}
+
 // connectServers gives each game server its own client, connected to every
 // primary. They stay connected for later runs of the same size.
 func (s *Session) connectServers(ctx context.Context, plan Plan) error {
-	count, habits := plan.ownServers(), plan.Habits
-	patient := plan.Patient || plan.Pipeline > 0 // a closed loop bounds its own load, as a bulk job does
-	if len(s.servers) == count && len(s.loops) == plan.loops() && s.habits == habits && s.options.Patient == patient {
+	count, wanted := plan.ownServers(), setup{plan.ownServers(), plan.lanes(), plan.onLoops, plan.Patient || plan.Pipeline > 0, plan.Habits}
+	if s.setup == wanted {
 		return nil
 	}
 	s.disconnectServers()
-	s.options.Patient = patient
-	s.adopt(habits)
+	s.setup = wanted
 	began := time.Now()
-	if err := s.makeServers(count, plan.loops()); err != nil {
+	if err := s.makeServers(); err != nil {
 		s.disconnectServers()
 		return err
 	}
@@ -59,20 +64,17 @@ func (s *Session) connectServers(ctx context.Context, plan Plan) error {
 	return nil
 }
 
-func (s *Session) makeServers(count, loops int) error {
-	for range loops {
-		loop, err := wait.StartClientLoop()
+func (s *Session) makeServers() error {
+	for number := range s.setup.lanes {
+		loop, err := s.startLoop(number)
 		if err != nil {
 			return err
 		}
 		s.loops = append(s.loops, loop)
 	}
-	for number := range count {
-		server := new(gameServer)
-		if loops > 0 {
-			server.loop = s.loops[number%loops]
-		}
-		fresh, err := s.newSender(server.loop)
+	for number := range s.setup.servers {
+		server := &gameServer{loop: s.loops[number%len(s.loops)]}
+		fresh, err := server.loop.newSender()
 		if err != nil {
 			return err
 		}
@@ -80,6 +82,30 @@ func (s *Session) makeServers(count, loops int) error {
 		s.servers = append(s.servers, server)
 	}
 	return nil
+}
+
+func (s *Session) startLoop(number int) (_ loop, err error) {
+	options, setup := s.options, s.setup
+	if s.target == Tallow {
+		options.Timeout, options.Patient = cmp.Or(setup.GiveUpAfter, options.Timeout), setup.patient
+		l := &goLoop{options: options, impatient: setup.GiveUpAfter > 0, number: number, count: setup.lanes}
+		if setup.onLoops {
+			l.events, err = wait.StartClientLoop()
+		}
+		return l, err
+	}
+	stock := fleet.Options{
+		Seeds: options.Seeds, User: options.User, Password: options.Password, TLS: options.TLS, Dial: options.Dial,
+		Timeout: cmp.Or(options.Timeout, time.Minute), GiveUpAfter: setup.GiveUpAfter, Patient: setup.patient,
+	}
+	if setup.Gateways != "" {
+		stock.Gateways = strings.Split(setup.Gateways, ",")
+	}
+	if s.target == ValkeyDurable {
+		stock.AfterWrites = resp.AppendCommand(nil, "WAITAOF", "1", "1", "0")
+	}
+	started, err := fleet.Start(stock)
+	return fleetLoop{started}, err
 }
 
 // serversOf returns the game servers of one of so many lanes, which are also those of its loop.
@@ -90,41 +116,6 @@ func (s *Session) serversOf(lane, lanes int) (own []*gameServer) {
 	return own
 }
 
-// adopt sets up what game servers with these habits share.
-func (s *Session) adopt(habits Habits) {
-	s.habits, s.stock = habits, nil
-	if !habits.resend() || s.target == Tallow {
-		return
-	}
-	s.stock = &stock.Cluster{User: s.options.User, Password: s.options.Password, TLS: s.options.TLS, Patience: cmp.Or(habits.GiveUpAfter, s.options.Timeout, time.Minute)}
-	// Numbers soon reach every slot.
-	var routed [clustermap.SlotCount]bool
-	for number, left := 0, len(routed); left > 0; number++ {
-		key := strconv.Itoa(number)
-		if slot := clustermap.SlotOf(key); !routed[slot] {
-			s.stock.Route(slot, cmp.Or(habits.Gateway, s.store.Primary(key)))
-			routed[slot] = true
-			left--
-		}
-	}
-}
-
-func (s *Session) newSender(loop *wait.ClientLoop) (sender, error) {
-	if s.stock != nil {
-		return &resender{sender: stockSender{s.stock.NewClient()}, afterRefusals: true}, nil
-	}
-	options := s.options
-	options.Timeout = cmp.Or(s.habits.GiveUpAfter, options.Timeout)
-	own, err := client.New(options)
-	if err == nil && loop != nil {
-		own = own.SiblingOn(loop, options.RESP3) // the first has no connections to close
-	}
-	if s.habits.resend() {
-		return &resender{sender: goSender{own}}, err
-	}
-	return goSender{own}, err
-}
-
 // reconnectAt replaces every game server's client at the given time. The new ones
 // fetch routes and connect as their requests need it. Call finish when all have replies.
 func (s *Session) reconnectAt(when time.Time) (finish func()) {
@@ -133,7 +124,7 @@ func (s *Session) reconnectAt(when time.Time) (finish func()) {
 	timer := time.AfterFunc(time.Until(when), func() {
 		defer replacing.Done()
 		for _, server := range s.servers {
-			fresh, _ := s.newSender(server.loop) // connectServers has had these options accepted
+			fresh, _ := server.loop.newSender() // connectServers has had these options accepted
 			replacing.Go(func() { server.replace(fresh) })
 		}
 	})
@@ -159,7 +150,7 @@ func (g *gameServer) replace(fresh sender) {
 	g.connection = &connection{sender: fresh}
 	g.mutex.Unlock()
 	old.inUse.Wait()
-	g.earlierResends += old.resends()
+	g.earlierResends += old.Resends()
 	_ = old.Close()
 }
 
@@ -170,12 +161,12 @@ func (s *Session) disconnectServers() {
 	for _, loop := range s.loops {
 		loop.Close()
 	}
-	s.servers, s.loops = nil, nil
+	s.servers, s.loops, s.setup = nil, nil, setup{}
 }
 
 func (s *Session) resends() (total uint64) {
 	for _, server := range s.servers {
-		total += server.earlierResends + server.resends()
+		total += server.earlierResends + server.Resends()
 	}
 	return total
 }

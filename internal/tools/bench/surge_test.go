@@ -9,7 +9,6 @@ import (
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/testing/testcluster"
-	"lanternfall.example/tallow/internal/tools/bench/stock"
 )
 
 // One game server never hears a reply. Whatever became of its attempts, the ledger must come out exact.
@@ -22,13 +21,14 @@ func TestImpatientServersLeaveAnExactLedger(t *testing.T) {
 			session := must(Open(t.Context(), target, options, io.Discard))
 			defer session.Close()
 			plan := testPlan()
-			plan.Habits = Habits{Gateway: gateway, GiveUpAfter: 5 * time.Second}
+			plan.Habits = Habits{Gateways: gateway, GiveUpAfter: 5 * time.Second}
 			plan.Shape.Surge, plan.Shape.SurgeFor = 2, plan.Duration
+			plan.onLoops = target != Tallow
 			if err := load(t, session).connectServers(t.Context(), plan); err != nil {
 				t.Fatal(err)
 			}
-			retrying := session.servers[0].sender.(*resender)
-			retrying.sender = unheard{retrying.sender}
+			first := session.servers[0].connection
+			first.sender = &resender{sender: unheard{first.sender}}
 			result := runAndVerify(t, session, plan)
 			requireRight(t, result)
 			if result.Settled == 0 || result.Resends == 0 || result.Verdict.Doubtful > 0 {
@@ -41,8 +41,8 @@ func TestImpatientServersLeaveAnExactLedger(t *testing.T) {
 // unheard loses every reply.
 type unheard struct{ sender }
 
-func (u unheard) send(key, id string, command []any, done client.Callback) {
-	u.sender.send(key, id, command, func(client.Reply, error) { done(nil, stock.ErrNoReply) })
+func (u unheard) send(m *message, done client.Callback) {
+	u.sender.send(m, func(client.Reply, error) { done(nil, client.ErrUnknown) })
 }
 
 // scripted answers each attempt with the next of its errors.
@@ -51,21 +51,21 @@ type scripted struct {
 	errs []error
 }
 
-func (s *scripted) send(_, _ string, _ []any, done client.Callback) {
+func (s *scripted) send(_ *message, done client.Callback) {
 	err := s.errs[0]
 	s.errs = s.errs[1:]
 	done(nil, err)
 }
 
 func TestARefusalDoesNotEndAnEarlierDoubt(t *testing.T) {
-	busy := client.ErrOverloaded
+	busy := client.ErrUnavailable
 	for want, errs := range map[error][]error{
-		client.ErrUnknown: {stock.ErrNoReply, busy, busy, busy},
+		client.ErrUnknown: {client.ErrUnknown, busy, busy, busy},
 		busy:              {busy, busy, busy, busy},
-		nil:               {stock.ErrNoReply, busy, nil},
+		nil:               {client.ErrUnknown, busy, nil},
 	} {
 		attempts, got := &scripted{errs: errs}, context.Canceled
-		(&resender{sender: attempts, afterRefusals: true}).send("key", "1-id", nil, func(_ client.Reply, err error) { got = err })
+		(&resender{sender: attempts}).send(&message{id: []byte("1-id")}, func(_ client.Reply, err error) { got = err })
 		if !errors.Is(got, want) || len(attempts.errs) > 0 {
 			t.Errorf("%v ends in %v with %d attempts left; want %v", errs, got, len(attempts.errs), want)
 		}

@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"errors"
 	"io"
+	"runtime"
 	"testing"
 	"time"
 
@@ -28,4 +30,21 @@ func TestBothTallowTargets(t *testing.T) {
 			}
 		})
 	}
+	t.Run("Go clients on event loops", func(t *testing.T) {
+		session := must(Open(t.Context(), Tallow, options, io.Discard))
+		defer session.Close()
+		plan := testPlan()
+		plan.Schedule.Mix, plan.Schedule.Rate, plan.Patient = workload.Event, 2*loopsAbove, true
+		plan.Duration, plan.ReconnectAfter = 20*time.Millisecond, 10*time.Millisecond
+		requireRight(t, runAndVerify(t, load(t, session), plan))
+		if session.setup.onLoops != (runtime.GOOS == "linux") {
+			t.Error("a fast run has no event loops")
+		}
+		first := session.servers[0].sender.(goSender)
+		plan = testPlan()
+		requireRight(t, runAndVerify(t, session, plan))
+		if _, err := first.Do(t.Context(), "PING"); session.setup.onLoops || !errors.Is(err, client.ErrClosed) {
+			t.Errorf("a slow run has kept the event loops, or a client, which gives %v", err)
+		}
+	})
 }

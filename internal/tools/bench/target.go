@@ -13,14 +13,12 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/client"
-	"lanternfall.example/tallow/internal/sys/wait"
-	"lanternfall.example/tallow/internal/tools/bench/stock"
 )
 
 // Target is a kind of store and the way to talk to it.
 type Target string
 
-// The targets. Those of Tallow put a request ID on every write.
+// The targets. Those of Tallow put a request ID on every write, unless told not to. All but the first share the clients of package fleet.
 const (
 	// Tallow uses the Go client's tagged replies and route deltas.
 	Tallow Target = "tallow"
@@ -39,9 +37,6 @@ func (t Target) isValkey() bool { return t == Valkey || t == ValkeyDurable }
 func (t Target) configure(options client.Options) client.Options {
 	options.RedisCluster = t != Tallow && t != TallowGateway
 	options.NoRequestIDs = t.isValkey()
-	if t == ValkeyDurable {
-		options.AfterWrites = client.Command{"WAITAOF", 1, 1, 0}
-	}
 	return options
 }
 
@@ -53,9 +48,8 @@ type Session struct {
 	// store loads, keeps the book and verifies. Game servers have their own clients.
 	store       *client.Client
 	servers     []*gameServer
-	loops       []*wait.ClientLoop // nil if the servers' clients drive themselves
-	habits      Habits             // of the servers
-	stock       *stock.Cluster     // nil if they use the Go client
+	loops       []loop // one for each lane
+	setup       setup  // of the servers
 	stopNudging func()
 }
 
@@ -71,7 +65,6 @@ func Open(ctx context.Context, target Target, options client.Options, progress i
 	s := &Session{target: target, options: target.configure(options), progress: progress, stopNudging: func() {}}
 	bulk := s.options
 	bulk.QuietAfter, bulk.Patient = bulkQuietAfter, true
-	bulk.AfterWrites = nil // each WAITAOF would hold up the whole pipeline behind it
 	reach, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	var err error

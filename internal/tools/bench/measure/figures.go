@@ -34,6 +34,8 @@ type Generator struct {
 	Busy float64 `json:"busy"`
 	// CPUSeconds is the processor time of all shards.
 	CPUSeconds float64 `json:"cpu_seconds"`
+	// Stolen is the share of a generator's machine that its host withheld, at the worst shard.
+	Stolen float64 `json:"stolen"`
 }
 
 // Second holds the operations that ended in one second.
@@ -45,6 +47,8 @@ type Second struct {
 	Prompt int64 `json:"prompt"`
 	// MaxLateness is the generator's, in milliseconds.
 	MaxLateness float64 `json:"max_lateness_ms"`
+	// Stolen is Generator.Stolen for this second.
+	Stolen float64 `json:"stolen"`
 	// Slow holds the operations that took SlowAfter or more, by the node that they were first sent to.
 	Slow map[string]Slow `json:"slow,omitempty"`
 }
@@ -86,6 +90,7 @@ func (f *Figures) Add(other *Figures) {
 	}
 	f.Generator.Lateness.Add(&other.Generator.Lateness)
 	f.Generator.Busy = max(f.Generator.Busy, other.Generator.Busy)
+	f.Generator.Stolen = max(f.Generator.Stolen, other.Generator.Stolen)
 	f.Generator.CPUSeconds += other.Generator.CPUSeconds
 	for index, theirs := range other.Timeline {
 		ours := f.second(index)
@@ -94,6 +99,7 @@ func (f *Figures) Add(other *Figures) {
 		ours.Errors += theirs.Errors
 		ours.Prompt += theirs.Prompt
 		ours.MaxLateness = max(ours.MaxLateness, theirs.MaxLateness)
+		ours.Stolen = max(ours.Stolen, theirs.Stolen)
 		for node, slow := range theirs.Slow {
 			ours.addSlow(node, slow)
 		}
@@ -156,7 +162,8 @@ func (f *Figures) MarshalJSON() ([]byte, error) {
 		Rate    float64    `json:"rate"`
 		Gap     float64    `json:"longest_gap_ms"`
 		GapFrom float64    `json:"longest_gap_from_ms"`
+		Void    string     `json:"void,omitempty"`
 		All     *Histogram `json:"all"`
 		*stored
-	}{f.Rate(), Milliseconds(gap), Milliseconds(from), f.All(), (*stored)(f)})
+	}{f.Rate(), Milliseconds(gap), Milliseconds(from), f.Generator.Void(), f.All(), (*stored)(f)})
 }

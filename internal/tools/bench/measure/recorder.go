@@ -91,15 +91,22 @@ func (r *Recorder) run() {
 	defer close(r.stopped)
 	ticker := time.NewTicker(collectEvery)
 	defer ticker.Stop()
+	var first, last machineTime
 	for printed := 0; ; {
 		select {
 		case <-r.stop:
 			return
 		case <-ticker.C:
 		}
-		complete := int(time.Since(r.figures.Start) / time.Second)
+		elapsed := time.Since(r.figures.Start)
 		r.collect()
-		for ; printed < complete; printed++ {
+		if elapsed >= 0 && first == (machineTime{}) {
+			first = readMachineTime()
+			last = first
+		}
+		for complete := int(elapsed / time.Second); printed < complete; printed++ {
+			now := readMachineTime()
+			r.figures.second(printed).Stolen, r.figures.Generator.Stolen, last = now.stolenSince(last), now.stolenSince(first), now
 			r.figures.second(printed).print(r.progress, printed)
 		}
 	}

@@ -56,6 +56,9 @@ type Schedule struct {
 	ActivePlayers int `json:"active_players"`
 	// ColdLogins is how many of the other players log in each second.
 	ColdLogins int `json:"cold_logins"`
+	// Slice, if set, keeps only one in so many of the reads that Rate stands for. That is the load on one of so many
+	// edges, and on the board itself.
+	Slice int `json:"slice,omitempty"`
 	// NoAround is for a store without ZREVAROUND. The page around a member is then read by a rank, as if that were known already.
 	NoAround bool `json:"no_around,omitempty"`
 }
@@ -68,6 +71,8 @@ func (s Schedule) Validate(data Dataset) error {
 		return fmt.Errorf("unknown workload %q", s.Mix)
 	case s.Rate < 1 || s.ColdLogins < 0:
 		return errors.New("the rate must be positive, and cold logins not negative")
+	case s.Slice < 0 || s.Slice > 0 && s.Mix == Game:
+		return errors.New("a slice needs a positive number of edges, and a workload that reads only the board")
 	case s.ActivePlayers < 0 || s.ActivePlayers > data.Players:
 		return fmt.Errorf("active players must be from 0 to the %d that are loaded", data.Players)
 	case s.Mix == Game && data.Players == 0:
@@ -90,6 +95,9 @@ func (s Schedule) active(data Dataset) int {
 func (s Schedule) burstWeights() (weights [Kinds]int, total int) {
 	for kind, share := range shares[s.Mix] {
 		weights[kind] = s.Rate * share * meanMatchSize
+		if s.Slice > 0 && !Kind(kind).IsWrite() {
+			weights[kind] /= s.Slice
+		}
 	}
 	weights[ScoreUpdate] /= meanMatchSize
 	if s.Mix == Screens {
