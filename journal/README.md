@@ -154,6 +154,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [benchmark](benchmark.md): The benchmark replays its schedule from a seed to check every answer.
 - [generator-loops](generator-loops.md): Its generator runs the shipped client on event loops.
 - [world-event](world-event.md): How near the world event is, and what stands in the way.
+- [lean-generator](lean-generator.md): A benchmark whose generator is not the limit.
 - [wide-timing](wide-timing.md): Every command family is timed beside Valkey, by every route.
 
 ## Measurements and reviews
