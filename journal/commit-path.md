@@ -1,6 +1,6 @@
 # From append to commit: any two disks, rounds, and what else the disk is doing
 
-Commits on any two disks were [taken out again](any-two-disks-removed.md). Partners now only confirm reads, and [commits wait for every backup](whole-set.md) that keeps pace.
+Commits on any two disks were [taken out again](any-two-disks-removed.md). Partners now only confirm reads, and [entries go to every backup at once](sent-to-all.md).
 
 **Decision:** a hot partition commits on any two of its three disks, where the map says so (R14). Everything else travels in rounds to one fixed partner,
 with the other backup as a hedge. Files are deleted in small steps.

@@ -1,5 +1,7 @@
 # Commits on the whole in-sync set
 
+The wait is gone: an entry now only [leaves for every backup](sent-to-all.md) before its reply.
+
 **Decision:** a commit waits for every in-sync backup that keeps pace, for 50 ms at most. A quorum still suffices, and confirms reads.
 
 ## The problem

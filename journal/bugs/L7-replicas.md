@@ -4,7 +4,7 @@
 
 **Cause.** A commit waited only for one backup, and the other got its entries up to 20 ms later.
 
-**Fix.** A commit waits for every backup that keeps pace (`replica/stragglers.go`). [whole-set.md](../whole-set.md) has the options, the cost and the tests.
+**Fix.** An entry [leaves for every backup](../sent-to-all.md) before its reply. At first a commit [waited for them all](../whole-set.md).
 
 Peers also [remember each other's marks](../whole-set.md#the-witness), which covers a third that is slow, or any other peer that runs on.
 

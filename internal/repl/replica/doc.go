@@ -3,7 +3,7 @@
 // It keeps the logs of a partition's replicas alike, says which entries are committed, and proves that a read was current.
 // Entries are opaque to it. The layer above, package serve in a node, proposes them and applies them. The protocol has no
 // I/O, clock or goroutine of its own, so the simulator runs the same code as a node. Comments cite its rules by number, R1 to
-// R18, B1 to B4 and P1 to P3, and docs/failover.md lists them.
+// R19, B1 to B4 and P1 to P3, and docs/failover.md lists them.
 //
 // # How it is driven
 //
@@ -26,8 +26,8 @@
 //  1. The primary gives an entry the next sequence number, and appends it to its log (lead.go, log.go).
 //  2. While its own disk works, it sends the entry to each follower, within a window (follower.go).
 //  3. A backup takes the entry if it continues its log, syncs it, and acknowledges it (follow.go).
-//  4. The entry commits once the primary and a quorum of in-sync backups have synced it: one of two, or two of four. The
-//     primary also gives the remaining backups a moment (stragglers.go). Backups hear of the commit with later entries.
+//  4. The entry commits once the primary and a quorum of in-sync backups have synced it: one of two, or two of four. It has
+//     by then left for the other backups too, but nothing waits for them. Backups hear of the commit with later entries.
 //  5. Each replica's Service applies it (apply.go). Nothing is applied before it commits, so nothing has to be undone.
 //
 // # A failover

@@ -36,7 +36,10 @@ type follower struct {
 
 	synced  clustermap.Seq // it holds the leader's entries this far, on disk
 	applied clustermap.Seq
-	sent    clustermap.Seq
+	sent    clustermap.Seq // or put in the peer's outbox
+	// lastFrame numbers the peer's frame that has the last of those, and lastFrameFrom is the first entry in it.
+	lastFrame     uint64
+	lastFrameFrom clustermap.Seq
 	// panickedAt is the entry before which it last said that it has stopped, or zero.
 	panickedAt clustermap.Seq
 	// needs is the entry that it is catching up from, which the log should keep.
@@ -224,6 +227,9 @@ func (f *follower) sendEntries(entries []replog.Entry) {
 	m := message{kind: kindAppend, partition: r.id, epoch: r.config.Epoch, commit: r.commit, prev: prev, entries: entries[:count]}
 	h.holdBackCommit(&m)
 	f.limitToShown(&m)
+	if frame := f.peer.frames + 1; count > 0 && frame != f.lastFrame {
+		f.lastFrame, f.lastFrameFrom = frame, f.sent+1
+	}
 	h.sendWithRound(f.peer, &m)
 	f.requestSync(count, bytes)
 	f.nudge = false
@@ -236,6 +242,15 @@ func (f *follower) sendEntries(entries []replog.Entry) {
 	f.sent += clustermap.Seq(count)
 	f.unacked.Push(batch{f.sent, bytes})
 	f.charge(bytes)
+}
+
+// hastenCommitted has the next Flush send a frame that holds a committed entry, although its link's round has not ended.
+// So no reply leaves before its entry is on the way to every backup that has room for it (R19). Commits wait for none of
+// those beyond the quorum, yet any of them can bring an entry back if its other holders are rolled back unnoticed.
+func (f *follower) hastenCommitted() {
+	if f.lastFrame > f.peer.frames && f.lastFrameFrom <= f.replica.commit && !broken.Rule("R19 a committed entry waits for a slow backup's round") {
+		f.peer.asking.syncAtOnce(f.replica.host.now)
+	}
 }
 
 // working reports whether f can be expected to commit entries.

@@ -27,7 +27,6 @@ type leader struct {
 	followerRoom [clustermap.MostCopies]*follower // spares followers a cache miss
 	// extraQuorum is that of the recorded set or of the one that it asks for, whichever is higher (R17).
 	extraQuorum uint8
-	stragglers  stragglerWait
 	heat        heat
 	change      *setChange
 	handover    handover
@@ -135,7 +134,7 @@ func (r *Replica) Propose(payload []byte) clustermap.Position {
 	return e.Position
 }
 
-// AdvanceCommit begins a replica's step. It commits what the primary and a quorum of counted backups hold, once it has waited for the others.
+// AdvanceCommit begins a replica's step. It commits what the primary and a quorum of counted backups hold.
 func (r *Replica) AdvanceCommit() {
 	if r.lead == nil {
 		return
@@ -143,9 +142,7 @@ func (r *Replica) AdvanceCommit() {
 	// Entries of earlier epochs commit only together with the marker: until a backup
 	// holds that, a later failover could still choose a log without them.
 	if durable := r.durable(broken.If("R3 one backup of four commits", 1, r.lead.quorum()), func(f *follower) bool { return f.counts }); durable >= r.lead.marker && durable > r.commit {
-		if durable = r.awaitStragglers(durable); durable >= r.lead.marker {
-			r.commit = max(r.commit, r.lead.withinHold(durable))
-		}
+		r.commit = max(r.commit, r.lead.withinHold(durable))
 	}
 }
 
@@ -174,6 +171,7 @@ func (r *Replica) stepLeader() {
 	for _, f := range l.followers {
 		f.replaceIfPanicked()
 		f.replicate()
+		f.hastenCommitted()
 	}
 	if l.change != nil {
 		r.sendSetChange()
@@ -188,7 +186,6 @@ func (r *Replica) stepLeader() {
 // tickLeader reports whether anything is left to time.
 func (r *Replica) tickLeader() bool {
 	l := r.lead
-	r.tickStragglers()
 	running, unsettled := false, l.change != nil
 	for _, f := range l.followers {
 		running = f.tick() || running

@@ -57,6 +57,7 @@ func (h *Host) flushPeer(p *peer) {
 	h.stats.BytesSent += uint64(len(p.outbox))
 	h.network.Send(p.member, p.outbox)
 	p.outbox, p.sentAt = p.outbox[:0], h.now
+	p.frames++
 	if cap(p.outbox) > min(4*h.tuning.ChunkBytes, MaxLentFrame) {
 		p.outbox = nil
 	}

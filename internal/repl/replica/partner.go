@@ -93,8 +93,7 @@ func (f *follower) requestSync(entries, bytes int) {
 	joining := !f.counts || f.needs != 0 || r.config.Successor != 0
 	switch {
 	case raced || joining || f.nudge && f.applyAwaited():
-		link.needSync(now)
-		link.urgent = true
+		link.syncAtOnce(now)
 	case f.synced < r.End().Seq:
 		link.needSync(now)
 	default:

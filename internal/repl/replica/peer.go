@@ -16,6 +16,7 @@ type peer struct {
 	zone    string
 
 	outbox []byte // the frame being built
+	frames uint64 // how many have left
 	// sendBy is when the outbox must leave: at once, unless it holds only what can wait for a round.
 	sendBy, sentAt time.Duration
 	// paddingDue is when it is next sent padding, if it is monitored.
@@ -43,8 +44,6 @@ type peer struct {
 	blocked []*follower // wait for room in that window
 
 	link vitals.Link
-	// passedUntil is when commits may wait for it again, after it has straggled.
-	passedUntil time.Duration
 
 	rank      int // as a partner; the lowest is best
 	asking    asking

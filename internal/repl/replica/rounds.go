@@ -80,6 +80,12 @@ func (a *asking) needSync(by time.Duration) {
 	}
 }
 
+// syncAtOnce has the next Flush begin a round with a sync, beside any that are in flight.
+func (a *asking) syncAtOnce(now time.Duration) {
+	a.needSync(now)
+	a.urgent = true
+}
+
 func (a *asking) syncDue(now time.Duration) bool { return a.unsynced && a.syncBy <= now }
 
 func (a *asking) roundWanted(now time.Duration) bool { return a.wanted || a.urgent || a.syncDue(now) }
@@ -167,8 +173,7 @@ func trackMedian(estimate, sample time.Duration) time.Duration {
 // sync is slow, so that reads go on while no backup's disk does.
 func (h *Host) tickRounds(p *peer) {
 	if a := &p.asking; a.inFlight() && h.now-a.latest.began >= h.tuning.Tick && !p.silent {
-		a.needSync(h.now)
-		a.urgent = true
+		a.syncAtOnce(h.now)
 	}
 	if a := &p.answering; a.told < a.heard {
 		a.echoDue = true

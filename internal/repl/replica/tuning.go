@@ -24,8 +24,6 @@ type Tuning struct {
 	// Linger is how long news of a commit waits for company. Its round begins
 	// at the first Flush after that, which a Tick may have to bring.
 	Linger time.Duration
-	// Straggle is how long a commit that has its quorum waits for the other backups.
-	Straggle time.Duration
 	// Sweep is how often idle partitions are looked at.
 	Sweep time.Duration
 	// HotRate is how many entries a second make a partition hot.
@@ -50,7 +48,6 @@ func DefaultTuning() Tuning {
 		DropAfter:    4 * time.Second,
 		Drain:        75 * time.Millisecond,
 		Linger:       20 * time.Millisecond,
-		Straggle:     50 * time.Millisecond,
 		Sweep:        time.Second,
 		HotRate:      1000,
 		WindowBytes:  8 << 20,

@@ -1,11 +1,14 @@
 package faults
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -71,6 +74,65 @@ func TestLimitBothHoldersAreRolledBackWithTheirMarks(t *testing.T) {
 	r.loseMarks(backup)
 	r.StartAll()
 	knownbug.ExpectLimit(t, r.staleBoard())
+}
+
+// No commit waits for the third replica, but each has left for it before its reply (R19).
+// That replica has also heard the others' marks, so it may take an operator to go on with it alone.
+func TestThirdReplicaHasEveryWriteWhenBothOthersAreRolledBack(t *testing.T) {
+	if setting(t, "TALLOW_TEST_ROLLBACKS", 0) == 0 {
+		t.Skip("TCP holds frames back from a third node that gets no CPU; on a quiet machine, set TALLOW_TEST_ROLLBACKS=1")
+	}
+	t.Parallel()
+	r := startRig(t, testcluster.Options{Partitions: 1})
+	r.client = r.newClient()
+	r.expect(":1", "INCR", board)
+	r.awaitWhole()
+	primary, backup, _ := r.replicas(board)
+	for _, p := range r.Controllers {
+		p.Kill()
+	}
+	rollBackPrimary, rollBackBackup := r.saveDiskInPlace(primary), r.saveDiskInPlace(backup)
+	stop, acknowledged := r.keepCounting()
+	r.await("writes are acknowledged", func() bool { return acknowledged() > 500 })
+	primary.Kill()
+	backup.Kill()
+	stop()
+	rollBackPrimary()
+	rollBackBackup()
+	r.loseMarks(primary)
+	r.loseMarks(backup)
+	r.StartAll()
+	var count int64
+	r.await("the partition serves", func() bool {
+		_, _ = r.Run("recover", "--accept-data-loss") // it forces nothing that can go on by itself
+		return slices.ContainsFunc(r.Nodes, func(node *process) bool {
+			reply, _ := ask(node, testcluster.Patience, "INCRBY", board, "0")
+			count = reply.Int
+			return count > 0
+		})
+	})
+	if count < acknowledged() {
+		t.Errorf("the count is %d, after %d was acknowledged", count, acknowledged())
+	}
+}
+
+// keepCounting has a few writers increment board, and gives the highest reply so far.
+func (r *rig) keepCounting() (stop func(), highest func() int64) {
+	ctx, cancel := context.WithCancel(r.t.Context())
+	var writers sync.WaitGroup
+	var top atomic.Int64
+	for range 4 {
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				reply, _ := r.client.Do(ctx, "INCR", board)
+				count, _ := reply.Int() // zero after an error
+				for seen := top.Load(); seen < count; seen = top.Load() {
+					top.CompareAndSwap(seen, count)
+				}
+			}
+		})
+	}
+	return func() { cancel(); writers.Wait() }, top.Load
 }
 
 // The third node is rolled back too, all but its peers' marks, so it stands for a peer that has none of the partition.

@@ -73,6 +73,8 @@ var scripted = map[string]string{
 	"a rebuild forgets the quorum":                                    "map_is_rebuilt_with_two_of_five",
 	"a rebuild trusts the saved quorum":                               "predate_a_lower_quorum",
 
+	"R19 a committed entry waits for a slow backup's round": "backup_with_a_slow_disk_is_sent",
+
 	"R4 an earlier round confirms a read": "idle_primary_is_deposed",
 
 	"a backup joins only when it is four ticks behind":      "distant_backup_rejoins",
@@ -182,6 +184,7 @@ var stalls = []breakage{
 	{"R18 nodes need not save that one has changed machine"},
 	{"R18 members of one set must be seen to part"},
 	{"R16 a clean stop is no proof"},
+	{"R19 a committed entry waits for a slow backup's round"},
 	{"a node that reports stays absent"},
 	{"reads are confirmed by a backup that is ailing"},
 	{"a node that limps is not compared with its peers"},

@@ -75,7 +75,7 @@ func drawTuning(random *rand.Rand) serve.Tuning {
 	const ms = time.Millisecond
 	tick := pick(random, 25*ms, 50*ms, 50*ms)
 	var t serve.Tuning
-	t.Linger, t.Straggle, t.HotRate = pick(random, 2*ms, 20*ms), pick(random, 0, 50*ms), pick(random, 1.0, 20, 60, 1000)
+	t.Linger, t.HotRate = pick(random, 2*ms, 20*ms), pick(random, 1.0, 20, 60, 1000)
 	t.Tick, t.Heartbeat, t.Silence, t.FirstContact = tick, 100*ms, pick(random, 175*ms, 300*ms), pick(random, 400*ms, 1000*ms)
 	t.Resend, t.DropAfter, t.Hold = pick(random, 100*ms, 250*ms), pick(random, 150*ms, 400*ms, 4000*ms), pick(random, 200*ms, 1000*ms, 2000*ms)
 	t.Drain, t.Sweep = pick(random, 75*ms, 200*ms), pick(random, tick, 200*ms)

@@ -33,6 +33,7 @@ func TestScenarios(t *testing.T) {
 	playScenarios(t, threeMachines, sharedMachineScenarios)
 	playScenarios(t, fourMachines, zoneScenarios)
 	playScenarios(t, fourMachines, slowLinkScenarios)
+	playScenarios(t, fiveCopies, fiveCopiesSlowLinkScenarios)
 	playScenarios(t, fourMachines, handoverScenarios)
 	playScenarios(t, threeMachines, clockScenarios)
 	playScenarios(t, fourMachines, limpScenarios)
