@@ -122,9 +122,15 @@ func (n *Node) admit(requests []*call.Request) {
 	if len(requests) == 0 {
 		return
 	}
-	previewed, now := 0, time.Since(n.started)
+	defer n.host.EndEarlyRounds()
+	previewed, early, now := 0, false, time.Since(n.started)
 	for i, request := range requests {
 		if i == previewed {
+			if i > 0 && !early && serve.WorthEarlyRounds(requests[i:]) { // the first few have shown which peers to ask
+				early = true
+				n.host.BeginEarlyRounds()
+				n.output.flushLinks()
+			}
 			previewed += n.host.PreviewRequests(requests[i:])
 		}
 		n.noteKey(request)
@@ -133,11 +139,17 @@ func (n *Node) admit(requests []*call.Request) {
 	}
 }
 
-func (n *Node) deliver() {
-	out := &n.output
+func (out *output) flushLinks() {
 	for _, l := range out.links {
 		l.flush()
 	}
+	clear(out.links)
+	out.links = out.links[:0]
+}
+
+func (n *Node) deliver() {
+	out := &n.output
+	out.flushLinks() // before the replies (R19)
 	calls.Finish(out.finished)
 	for _, report := range out.reports {
 		report.Passwords = n.config.otherPasswordDigests()
@@ -147,7 +159,6 @@ func (n *Node) deliver() {
 		then()
 	}
 	clear(out.finished)
-	clear(out.links)
 	*out = output{finished: out.finished[:0], links: out.links[:0]}
 }
 

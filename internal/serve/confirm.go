@@ -1,6 +1,21 @@
 package serve
 
+import "lanternfall.example/tallow/internal/proto/call"
+
 // A read at the primary runs at once, but its reply is held until the protocol has shown that no newer primary existed (R4).
+
+// WorthEarlyRounds reports whether the rest of a batch of requests begins with so many reads that a round could travel
+// while they run. See [replica.Host.BeginEarlyRounds].
+func WorthEarlyRounds(rest []*call.Request) bool {
+	const enough = 16
+	reads := 0
+	for _, request := range rest[:min(len(rest), 2*enough)] {
+		if !request.Write && !request.IsSpeculative() {
+			reads++
+		}
+	}
+	return reads >= enough
+}
 
 // awaitConfirmation holds a read that has run.
 func (r *partition) awaitConfirmation(p pending) {

@@ -87,8 +87,7 @@ func (n *testNode) Send(to clustermap.Member, frame []byte) {
 	receiver.frames++
 }
 
-// turn receives what has been sent to the node, and acts on it.
-func (n *testNode) turn() {
+func (n *testNode) receive() {
 	n.host.SetTime(n.cluster.now)
 	for _, frame := range n.inbox {
 		if err := n.host.Receive(frame.from, frame.data); err != nil {
@@ -96,6 +95,11 @@ func (n *testNode) turn() {
 		}
 	}
 	n.inbox = nil
+}
+
+// turn receives what has been sent to the node, and acts on it.
+func (n *testNode) turn() {
+	n.receive()
 	for more := true; more; more = len(n.host.Due()) > 0 {
 		for range n.host.Due() {
 			n.host.TakeDue().Service().(*testService).step()
@@ -153,10 +157,13 @@ func (c *testCluster) writeBytes(partition clustermap.PartitionID, payload []byt
 }
 
 func (c *testCluster) read(partition clustermap.PartitionID) {
-	s := c.service(partition)
+	c.service(partition).read()
+	c.primary.turn()
+}
+
+func (s *testService) read() {
 	s.reads = append(s.reads, s.host.NextRound())
 	s.WantRound()
-	c.primary.turn()
 }
 
 func (c *testCluster) expectServed(want int, when string) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/broken"
@@ -10,7 +11,7 @@ import (
 
 // This file proves that a primary's reads were current (R4), for all the partitions of a link at once.
 //
-// A read waits until a quorum of counted backups have echoed a round that began after it ran. An echo names the last map
+// A read waits until a quorum of counted backups have echoed a round that began after it arrived. An echo names the last map
 // that changed any of that backup's partitions. If the primary has that map too, and still leads, then the backup had
 // not been sealed when it echoed. No newer primary can exist until one backup of every quorum has been.
 
@@ -30,19 +31,43 @@ type roundWait struct {
 
 // NextRound returns the round whose echo confirms a read that has just run.
 func (h *Host) NextRound() uint64 {
-	return broken.If("R4 an earlier round confirms a read", h.rounds.last, h.rounds.last+1)
+	return cmp.Or(h.rounds.early, broken.If("R4 an earlier round confirms a read", h.rounds.last, h.rounds.last+1))
+}
+
+// BeginEarlyRounds sends at once the rounds that reads want so far, and the echoes that are due, so that they travel while
+// more reads run. Until EndEarlyRounds, those reads share these rounds. So they must all have arrived by now, and no event,
+// step or Flush may come between: each then sees just what it would have seen before the rounds began.
+func (h *Host) BeginEarlyRounds() {
+	h.rounds.early = h.NextRound()
+	h.askVoters()
+	for _, p := range h.peers {
+		if p.answering.mustSync { // its entries have yet to be logged
+			continue
+		}
+		p.asking.urgent = p.asking.urgent || p.asking.wanted
+		h.stepRounds(p)
+		h.flushIfDue(p)
+	}
+}
+
+// EndEarlyRounds has later reads wait for later rounds again.
+func (h *Host) EndEarlyRounds() {
+	h.rounds.early = broken.If("R4 an early round confirms reads that arrive later", h.rounds.early, 0)
 }
 
 // WantRound has the next Flush ask a quorum to echo the NextRound. [Service.Confirmed] follows when they have.
-func (r *Replica) WantRound() { r.host.rounds.wanted = append(r.host.rounds.wanted, r) }
+func (r *Replica) WantRound() {
+	h := r.host
+	h.rounds.wanted = append(h.rounds.wanted, roundWait{r, h.NextRound(), h.now})
+}
 
 // askVoters asks a quorum of backups of each partition that has new reads.
 func (h *Host) askVoters() {
-	for _, r := range h.rounds.wanted {
-		if r.lead == nil || len(r.lead.voters) == 0 {
+	for _, wait := range h.rounds.wanted {
+		if r := wait.replica; r.lead == nil || len(r.lead.voters) == 0 {
 			r.Watch()
 		} else {
-			r.askQuorum(nil)
+			r.askQuorum(wait.round, nil)
 		}
 	}
 	clear(h.rounds.wanted)
@@ -53,25 +78,25 @@ func (h *Host) askVoters() {
 func (h *Host) askOtherVoters(late *peer) {
 	for _, wait := range late.waiting.Items() {
 		if r := wait.replica; r.lead != nil && len(r.lead.voters) > r.lead.quorum() && r.service.Pending().Reads {
-			r.askQuorum(late)
+			r.askQuorum(h.rounds.last+1, late)
 		}
 	}
 }
 
 // askQuorum asks the best voters, but for one that has been asked already.
-func (r *Replica) askQuorum(asked *peer) {
+func (r *Replica) askQuorum(round uint64, asked *peer) {
 	for _, p := range r.lead.chooseVoters() {
 		if p != nil && p != asked {
-			r.ask(p)
+			r.ask(p, round)
 		}
 	}
 }
 
-// ask wants a new round with p, and has the replica told when p echoes it.
-func (r *Replica) ask(p *peer) {
-	h := r.host
-	p.asking.wanted = true
-	p.waiting.Push(roundWait{r, h.rounds.last + 1, h.now})
+// ask wants a round with p, or any later one, and has the replica told when p has echoed it.
+func (r *Replica) ask(p *peer, round uint64) {
+	isUnderWay := p.echoed < round && round <= p.asking.latest.round
+	p.asking.wanted = p.asking.wanted || !isUnderWay
+	p.waiting.Push(roundWait{r, round, r.host.now})
 }
 
 // hasHad reports whether this node has seen a map. It compares eras as well as versions, since controllers that start
@@ -130,7 +155,7 @@ func (h *Host) tickConfirmations(p *peer) {
 // If this node lacks the map that an echo names, it has an entry committed instead, which confirms the read too.
 func (r *Replica) HastenReads(oldest clustermap.Position) {
 	for _, p := range r.lead.voters {
-		r.ask(p)
+		r.ask(p, r.host.rounds.last+1)
 		if p.echoAhead.heard > p.echoed && oldest == r.End() && r.onClock() {
 			r.Propose(nil)
 		}

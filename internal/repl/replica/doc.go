@@ -43,7 +43,7 @@
 // # A read
 //
 // The primary runs a read at once, but may have been deposed without knowing. So the reply waits until a quorum has echoed a
-// round of messages that began after the read ran (confirm.go). One round serves all partitions that two nodes share
+// round of messages that began after the read arrived (confirm.go). One round serves all partitions that two nodes share
 // (rounds.go). A backup may answer a read too, once it has applied up to the primary's read index (readindex.go, backupreads.go).
 //
 // # Invariants

@@ -45,9 +45,13 @@ func (h *Host) flushPeers() {
 		if h.vitals.Probe(h.now, &p.link) {
 			h.startFrame(p, 0)
 		}
-		if len(p.outbox) > 0 && p.sendBy <= h.now {
-			h.flushPeer(p)
-		}
+		h.flushIfDue(p)
+	}
+}
+
+func (h *Host) flushIfDue(p *peer) {
+	if len(p.outbox) > 0 && p.sendBy <= h.now {
+		h.flushPeer(p)
 	}
 }
 

@@ -38,7 +38,7 @@ func (f *follower) takeQuestion(ticket uint64) {
 	}
 	questions.Push(indexQuestion{f.peer, h.rounds.last + 1, readIndex{ticket, r.applied, h.Now()}})
 	if r.answerQuestions(); questions.Len() > 0 {
-		r.askQuorum(f.peer)
+		r.askQuorum(h.rounds.last+1, f.peer)
 	}
 }
 

@@ -16,7 +16,8 @@ import (
 // rounds is a Host's part in all its links' rounds.
 type rounds struct {
 	last    uint64           // the last round begun, on any link
-	wanted  []*Replica       // have had a read since the last Flush
+	early   uint64           // from BeginEarlyRounds to EndEarlyRounds, the first that it could begin
+	wanted  []roundWait      // for the reads since voters were last asked
 	changed clustermap.Stamp // the last map that changed one of its partitions
 }
 

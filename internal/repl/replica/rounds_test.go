@@ -32,6 +32,40 @@ func TestRequestsDuringARoundShareTheNext(t *testing.T) {
 	}
 }
 
+func TestReadsThatHaveArrivedShareAnEarlyRound(t *testing.T) {
+	c := newTestCluster(t)
+	c.service(0).read()
+	c.primary.host.BeginEarlyRounds()
+	if c.partner.frames != 1 {
+		t.Fatalf("%d frames left before the other reads ran", c.partner.frames)
+	}
+	c.service(0).read()
+	c.service(1).read()
+	c.primary.host.EndEarlyRounds()
+	c.primary.turn()
+	c.read(2)
+	c.round(c.partner)
+	c.expectServed(3, "after the early round")
+	c.round(c.partner)
+	c.expectServed(1, "after the next")
+	if c.partner.frames != 2 {
+		t.Errorf("two rounds took %d frames", c.partner.frames)
+	}
+}
+
+func TestEchoLeavesBeforeABackupsOwnReadsRun(t *testing.T) {
+	c := newTestCluster(t)
+	c.read(0)
+	c.partner.receive()
+	c.partner.host.BeginEarlyRounds()
+	c.primary.turn()
+	c.expectServed(1, "before the backup's turn had ended")
+	c.partner.host.EndEarlyRounds()
+	if c.partner.turn(); c.primary.frames != 1 {
+		t.Errorf("the round took %d frames back", c.primary.frames)
+	}
+}
+
 func TestRoundEndsThoughAFullFrameTookItsEchoEarly(t *testing.T) {
 	c := newTestCluster(t)
 	c.read(0)

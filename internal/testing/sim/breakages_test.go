@@ -114,6 +114,7 @@ var breakages = []breakage{
 	{"R3 a commit does not wait for the primary's disk"},
 	{"R4 reads are not confirmed"},
 	{"R4 an earlier round confirms a read"},
+	{"R4 an early round confirms reads that arrive later"},
 	{"R4 an echo counts though its sender knows a later map"},
 	{"R4 an echo counts though its map is of another era"},
 	{"R5 a replica answers and goes on in the old epoch"},

@@ -104,6 +104,27 @@ const connectionsPerNode = 3
 
 // submit sends an operation on one of the node's connections.
 func (n *node) submit(p clustermap.PartitionID, write bool, onConnection int) *operation {
+	op := n.newOperation(p, write, onConnection)
+	n.post(&n.process, 0, op.start)
+	return op
+}
+
+// submitTogether hands the node some operations in one batch, during which it begins its rounds early.
+func (n *node) submitTogether(ops []*operation) {
+	n.post(&n.process, 0, func() {
+		early := n.random.IntN(len(ops))
+		for i, op := range ops {
+			if i == early {
+				n.saw(roundsBegunEarly)
+				n.host.BeginEarlyRounds()
+			}
+			op.start()
+		}
+		n.host.EndEarlyRounds()
+	})
+}
+
+func (n *node) newOperation(p clustermap.PartitionID, write bool, onConnection int) *operation {
 	for len(n.connections) <= onConnection {
 		n.connections = append(n.connections, &connection{id: uint64(len(n.connections))})
 	}
@@ -116,14 +137,16 @@ func (n *node) submit(p clustermap.PartitionID, write bool, onConnection int) *o
 		payload = append(payload, make([]byte, n.random.IntN(400))...)
 	}
 	op.Request = call.Request{Partition: p, Write: write, AtBackup: n.plan.backupReads > 0, Conn: c.id, Payload: payload, Owner: op}
-	n.post(&n.process, 0, func() {
-		n.tracef("submit %v on connection %d", op, c.id)
-		op.Behind, op.Turn = c.unanswered > 0, c.nextTurn()
-		c.operations = append(c.operations, op)
-		c.unanswered++
-		n.host.Submit(&op.Request)
-	})
 	return op
+}
+
+func (op *operation) start() {
+	n, c := op.node, op.connection
+	n.tracef("submit %v on connection %d", op, c.id)
+	op.Behind, op.Turn = c.unanswered > 0, c.nextTurn()
+	c.operations = append(c.operations, op)
+	c.unanswered++
+	n.host.Submit(&op.Request)
 }
 
 // SetFull implements serve.Clients. The simulator's requests all reach the Host.
@@ -196,8 +219,16 @@ func (w *world) burst(p clustermap.PartitionID) {
 			continue
 		}
 		onConnection, writes := w.random.IntN(connectionsPerNode), pick(w.random, 0, 0.5, 0.7, 1)
-		for range pick(w.random, 1, 1, 1, 2, 3, 6) {
-			n.submit(p, w.chance(writes), onConnection)
+		ops := make([]*operation, pick(w.random, 1, 1, 1, 2, 3, 6))
+		for i := range ops {
+			ops[i] = n.newOperation(p, w.chance(writes), onConnection)
+		}
+		if len(ops) > 1 && w.chance(0.5) {
+			n.submitTogether(ops)
+			continue
+		}
+		for _, op := range ops {
+			n.post(&n.process, 0, op.start)
 		}
 	}
 }

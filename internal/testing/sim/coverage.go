@@ -67,6 +67,7 @@ var (
 	groupLeft            = newEvent("left a leaderless group")
 
 	readLogged           = newEvent("read went through the log")
+	roundsBegunEarly     = newEvent("rounds begun before their reads ran")
 	answeredAfterDeposal = newEvent("answered from an earlier epoch")
 
 	causeEvents = map[placement.Cause]Event{
