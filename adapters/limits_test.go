@@ -99,6 +99,10 @@ var limits = []scene{
 		o := b.sendTogether("HSET @data field 1", "PING", "RPUSH @jobs job")
 		b.expectDespite(proxy.Fault{Marker: "HSET", Holds: true, Reply: refusal + "\r\n"}, o, refusal+" "+pong+" "+outOfTurn)
 	}},
+	{name: "a command that carries too much across slots", only: "gateway", play: func(b bench) {
+		b.expect(b.order("calls", "SETRANGE @large 3000000 x"), "3000001")
+		b.expect(b.sendTogether("COPY @large "+b.stranger(), "PING", "RPUSH @jobs job"), "-CROSSSLOT .* "+pong+" "+outOfTurn)
+	}},
 	{name: "a read that is too long stops nothing", play: func(b bench) {
 		b.expect(b.sendTogether("GET "+longKey, "RPUSH @jobs job", "PUBLISH @ news"), tooLong+" 1 0")
 	}},

@@ -18,6 +18,7 @@ const verdicts = [
   [misdated, "misdated"],
   [/^(OOM |ERR (the reply would exceed|(this command|one command or block) can build|too many keys for one reply))/, "tooLarge"],
   [/^ERR (the strings are too long for LCS|internal error|command or MULTI block exceeds)/, "tooLarge"],
+  [/^(CROSSSLOT a .*? may take|ERR a block (may (span|have)|across slots (may have|never locks))) /, "tooLarge"],
   [/^ERR Protocol error: .* exceeds the limit of /, "tooLarge"],
   [/^NOSCRIPT /, "noScript"],
   [/^(NOPERM|EXECABORT) /, "refused"],

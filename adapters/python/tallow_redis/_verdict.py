@@ -59,6 +59,7 @@ REPLIES = [
         rf"IDEXPIRED |{MISDATED.pattern}": Verdict.MISDATED,
         r"OOM |ERR (the reply would exceed|(this command|one command or block) can build|too many keys for one reply"
         r"|the strings are too long for LCS|internal error|command or MULTI block exceeds)": Verdict.TOO_LARGE,
+        r"(CROSSSLOT a .*? may take|ERR a block (may (span|have)|across slots (may have|never locks))) ": Verdict.TOO_LARGE,
         r"ERR Protocol error: .* exceeds the limit of ": Verdict.TOO_LARGE,
         r"NOSCRIPT ": Verdict.NO_SCRIPT,
         r"(NOPERM|EXECABORT) ": Verdict.REFUSED,

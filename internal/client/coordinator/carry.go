@@ -17,8 +17,8 @@ import (
 // What one command may carry between slots. It passes through the coordinator, and then the log.
 const maxCarriedElements, maxCarriedBytes = 50_000, 2 << 20
 
-var errTooLargeToCarry = errorReply(fmt.Errorf("CROSSSLOT a command may take %d elements and %d bytes at most from other slots; give its keys one {hash tag}",
-	maxCarriedElements, maxCarriedBytes))
+var errTooLargeToCarry = errorReply(fmt.Errorf("%w %d elements and %d bytes at most from other slots; give its keys one {hash tag}",
+	command.ErrCarriesTooMuch, maxCarriedElements, maxCarriedBytes))
 
 // A kind has the commands that carry the values of one type.
 type kind struct {

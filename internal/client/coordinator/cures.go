@@ -14,7 +14,7 @@ import (
 const cureInAnyOrder = "a command or script whose own keys span slots would lock that slot in any order: " +
 	"give its keys one {hash tag}, or replace it with commands of one slot each"
 
-const errLocksHotBoard command.Error = "ERR a block across slots never locks a large sorted set that is busy, so nothing was changed; " + cureInAnyOrder
+const errLocksHotBoard = command.ErrLocksHotBoard + cureInAnyOrder
 
 // isLockedInAnyOrder also looks at the commands that have yet to be dealt out.
 func (s *share) isLockedInAnyOrder() bool {

@@ -15,7 +15,7 @@ import (
 )
 
 var errDecisionTooLarge = command.Error(fmt.Sprintf(
-	"ERR a block across slots may have %d bytes at most in its first key's slot, with the other slots' replies; split the block", command.MaxValueBytes))
+	"%s %d bytes at most in its first key's slot, with the other slots' replies; split the block", command.ErrDecisionTooLarge, command.MaxValueBytes))
 
 // A decision is an attempt's dealings with its pivot, and what follows from them.
 type decision struct {

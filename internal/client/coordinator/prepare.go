@@ -126,7 +126,7 @@ func (a *attempt) takeError(s *share, err error) {
 	if err == nil {
 		err = errUnanswered
 	}
-	if hasTooManyKeys := err.Error() == twophase.ErrShareTooLarge.Error(); hasTooManyKeys || refusalOf(err) == command.Withheld {
+	if refusalOf(err) == command.Withheld {
 		a.noteRefusal(s.withCure(errorReply(err)))
 		return
 	}

@@ -153,6 +153,9 @@ func (a *attempt) runAcrossSlots(cmd *command.Command) []byte {
 	}
 	mark := len(a.calls)
 	reply := recipeOf(cmd.Spec)(a, cmd)
+	if !a.writes && command.RefusalIn(reply) == command.Withheld { // within the reply of EXEC, the error would hold nothing back
+		a.quit(reply)
+	}
 	if resp.IsError(reply) {
 		a.undo(mark)
 	}
@@ -179,8 +182,8 @@ func (a *attempt) try(commands ...*command.Command) [][]byte {
 // maxWaits bounds a block's rounds. Each takes a commit, so on slow disks the timeout comes first.
 const maxWaits = 256
 
-var errTooManyWaits = command.Error(fmt.Sprintf("CROSSSLOT a script or block may take %d rounds at most for commands across slots, "+
-	"so nothing was changed; split it, or give its keys one {hash tag}", maxWaits))
+var errTooManyWaits = command.Error(fmt.Sprintf("%s %d rounds at most for commands across slots, "+
+	"so nothing was changed; split it, or give its keys one {hash tag}", command.ErrTooManyRounds, maxWaits))
 
 func (a *attempt) awaitVotes() {
 	if a.replays() {

@@ -22,8 +22,7 @@ import (
 type BlockStats struct{ Prepared, Committed, Aborted uint64 }
 
 const (
-	errHotBoard command.Error = "ERR a block across slots never locks a large sorted set that is busy, so nothing was changed; " +
-		"put a command on that board first, and give two such boards one {hash tag}"
+	errHotBoard                = command.ErrLocksHotBoard + "put a command on that board first, and give two such boards one {hash tag}"
 	errVotesVoid command.Error = "TRYAGAIN the cluster has been restored since this block was prepared"
 	errLocksFull command.Error = "TRYAGAIN blocks across slots fill the node's memory for locks; this one was not run"
 	// hotMembers is the size from which a sorted set in a hot partition counts as a board.

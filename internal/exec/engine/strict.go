@@ -17,5 +17,5 @@ func (x *execution) failStrictly(offset int) (failed, settled bool) {
 		x.tx.RollBack()
 	}
 	x.out.Error(failure)
-	return true, failure.Refusal() != command.Withheld
+	return true, failure.RefusalWithinSlot() != command.Withheld
 }

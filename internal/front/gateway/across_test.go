@@ -102,6 +102,7 @@ func TestAcrossSlots(t *testing.T) {
 		"scripts":                    testScriptsAcrossSlots,
 		"endless rounds":             testScriptOfEndlessRounds,
 		"limits":                     testLimitsAcrossSlots,
+		"writes behind a limit":      testLimitAcrossSlotsHoldsBackLaterWrites,
 		"cures":                      testCureOfAShareThatIsAlwaysLocked,
 		"random picks":               testRandomPicksHoldInLaterRounds,
 		"final versions":             testScriptSeesOnlyFinalVersions,
@@ -182,7 +183,7 @@ func testScriptsAcrossSlots(t *testing.T, u *user) {
 		"STRICT EVAL redis.call('incr',KEYS[2]);error('no') 2 alice bob => -ERR...",
 		"EVAL_RO return(redis.call('incr',KEYS[2])) 2 alice bob => -ERR Write commands...",
 		"EVAL redis.setresp(3);return{true} 2 alice bob => *[:1]",
-		"EVAL redis.call('incr',KEYS[2]);repeat--[[]]until(false) 2 alice bob => -CROSSSLOT a script whose keys span slots may take...",
+		"EVAL redis.call('incr',KEYS[2]);repeat--[[]]until(false) 2 alice bob => -CROSSSLOT a script whose keys span slots may take...", "",
 		`MGET alice bob => *["2" "8"]`,
 	)
 }
@@ -216,7 +217,7 @@ const endlessRounds = "EVAL repeat--[[]]pcall(redis.call,'incr',KEYS[2])until(fa
 func TestLimitOfRoundsHoldsUnderALongTimeout(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	connect(t, cluster.AddGateway("--request-timeout", "90s").Addr).script("MSET alice 2 bob 8 => +OK",
-		endlessRounds+" => -CROSSSLOT a script or block may take 256...", `MGET alice bob => *["2" "8"]`)
+		endlessRounds+" => -CROSSSLOT a script or block may take 256...", "", `MGET alice bob => *["2" "8"]`)
 }
 
 func testOrderAroundBlocks(_ *testing.T, u *user) {
@@ -247,7 +248,7 @@ func testLimitsAcrossSlots(t *testing.T, u *user) {
 		t.Errorf("many split commands: got %.200s", got)
 	}
 	u.script("DBSIZE => :1000", "SADD large "+strings.Join(members, " ")+" => :50001", "SADD small 7 x => :2",
-		"RENAME large other => -CROSSSLOT a command may take 50000 elements...", "SINTER small large => -CROSSSLOT a command may take...",
+		"RENAME large other => -CROSSSLOT a command may take 50000 elements...", "SINTER small large => -CROSSSLOT a command may take...", "",
 		`SINTER large small => *["7"]`, "SMOVE large small 8 => :1", "SCARD large => :50000")
 	if got := u.last(inBlock("SET key1 y", "SET key2 "+strings.Repeat("y", 5<<20))...).String(); !strings.Contains(got, "put a command on that slot first") {
 		t.Errorf("a large share: got %.200s", got)

@@ -16,8 +16,8 @@ import (
 const maxScriptSteps, maxScriptBytes = 200_000, 32 << 20
 
 var errScriptTooCostly = command.Error(fmt.Sprintf(
-	"CROSSSLOT a script whose keys span slots may take about 6 million steps and %d bytes at most, so nothing was changed; give its keys one {hash tag}",
-	maxScriptBytes))
+	"%s about 6 million steps and %d bytes at most, so nothing was changed; give its keys one {hash tag}",
+	command.ErrScriptTooCostly, maxScriptBytes))
 
 // A scriptRun implements script.Host. It is also the panic that ends it at a limit.
 type scriptRun struct {

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"slices"
 	"strings"
 
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -44,8 +45,34 @@ var withheld = [...]Error{
 	ErrReplyTooLarge, ErrResultTooLong, ErrResultTooLarge, ErrTooManyKeys, ErrTooLongForLCS, ErrInternal, errCallTooLarge,
 }
 
+// These begin the errors for the limits of a command, script or block across slots. They are Withheld too.
+const (
+	ErrCarriesTooMuch   Error = "CROSSSLOT a command may take"
+	ErrScriptTooCostly  Error = "CROSSSLOT a script whose keys span slots may take"
+	ErrTooManyRounds    Error = "CROSSSLOT a script or block may take"
+	ErrTooManySlots     Error = "ERR a block may span"
+	ErrShareTooLarge    Error = "ERR a block may have"
+	ErrDecisionTooLarge Error = "ERR a block across slots may have"
+	ErrLocksHotBoard    Error = "ERR a block across slots never locks a large sorted set that is busy, so nothing was changed; "
+)
+
+var limitsAcrossSlots = [...]Error{
+	ErrCarriesTooMuch, ErrScriptTooCostly, ErrTooManyRounds, ErrTooManySlots, ErrShareTooLarge, ErrDecisionTooLarge, ErrLocksHotBoard,
+}
+
+func (e Error) startsWith(start Error) bool { return strings.HasPrefix(string(e), string(start)) }
+
 // Refusal classifies the error.
 func (e Error) Refusal() Refusal {
+	if slices.ContainsFunc(limitsAcrossSlots[:], e.startsWith) {
+		return Withheld
+	}
+	return e.RefusalWithinSlot()
+}
+
+// RefusalWithinSlot is Refusal for the error of a command that a node runs, which may be any text of a script's.
+// It decides the outcomes of logged entries, so it must stay the same in every release.
+func (e Error) RefusalWithinSlot() Refusal {
 	switch e {
 	case ErrOutOfTurn:
 		return OutOfTurn
@@ -64,10 +91,8 @@ func (e Error) Refusal() Refusal {
 	case "OOM":
 		return Withheld
 	}
-	for _, start := range withheld {
-		if strings.HasPrefix(string(e), string(start)) {
-			return Withheld
-		}
+	if slices.ContainsFunc(withheld[:], e.startsWith) {
+		return Withheld
 	}
 	return NotRefused
 }

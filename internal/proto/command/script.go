@@ -191,7 +191,7 @@ func ScriptError(message string) Error {
 	line := strings.NewReplacer("\r", " ", "\n", " ").Replace(message)
 	code, _, _ := strings.Cut(line, " ")
 	_, isMisdated := requestid.ParseRefusal(line)
-	if isMisdated || Error(line).Refusal() != NotRefused || slices.Contains(reservedCodes, code) {
+	if isMisdated || Error(line).RefusalWithinSlot() != NotRefused || slices.Contains(reservedCodes, code) {
 		return Error("ERR the script failed with: " + line)
 	}
 	return Error(line)

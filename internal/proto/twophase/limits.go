@@ -27,9 +27,9 @@ const Cure = "put a command on that slot first, or give the keys one {hash tag}"
 
 // Errors for a block past a limit. It has changed nothing.
 var (
-	ErrTooManySlots  = command.Error(fmt.Sprintf("ERR a block may span %d slots at most; split it, or give its keys one {hash tag}", MaxSlots))
-	ErrShareTooLarge = command.Error(fmt.Sprintf("ERR a block may have %d keys and %d bytes at most in a slot that it locks; %s",
-		MaxShareKeys, MaxShareBytes, Cure))
+	ErrTooManySlots  = command.Error(fmt.Sprintf("%s %d slots at most; split it, or give its keys one {hash tag}", command.ErrTooManySlots, MaxSlots))
+	ErrShareTooLarge = command.Error(fmt.Sprintf("%s %d keys and %d bytes at most in a slot that it locks; %s",
+		command.ErrShareTooLarge, MaxShareKeys, MaxShareBytes, Cure))
 )
 
 // A Checker checks the steps that clients send. It reuses its memory, and the zero value is ready.

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+func testLimitAcrossSlotsHoldsBackLaterWrites(t *testing.T, u *user) {
+	var manySlots []string
+	for key := range 2 * twophase.MaxSlots {
+		manySlots = append(manySlots, fmt.Sprint("GET ", key))
+	}
+	const deletion, push = "DEL large", "RPUSH jobs job"
+	u.script("SETRANGE large 3000000 x => :3000001")
+	for _, c := range []struct {
+		call   []string
+		limit  command.Error
+		behind string
+	}{
+		{[]string{"LCS small large"}, command.ErrCarriesTooMuch, deletion},
+		{inBlock("LCS small large"), command.ErrCarriesTooMuch, deletion},
+		{[]string{"EVAL repeat--[[]]until(false) 2 small large"}, command.ErrScriptTooCostly, deletion},
+		{inBlock(manySlots...), command.ErrTooManySlots, deletion},
+		{[]string{"COPY large copy"}, command.ErrCarriesTooMuch, push},
+		{inBlock("SET small 1", "SET copy "+strings.Repeat("x", twophase.MaxShareBytes)), command.ErrShareTooLarge, push},
+	} {
+		if got := u.last(c.call...); got.Kind != resp.Error || !strings.HasPrefix(got.Text(), string(c.limit)) {
+			t.Errorf("%.60q: got %s, want %s", c.call, got, c.limit)
+		}
+		if got := u.last(slices.Concat(c.call, []string{c.behind})...); got.Text() != string(command.ErrOutOfTurn) {
+			t.Errorf("%s behind %q: got %s", c.behind, c.limit, got)
+		}
+		u.script("PING => +PONG", "", "EXISTS large => :1", "LLEN jobs => :0")
+	}
+}
