@@ -237,7 +237,7 @@ report_handovers() {
 }
 
 generate() {
-  taskset -c "$generator_cores" "$generator" bench "$@" --target "$system" --seeds "127.0.0.1:$port"
+  taskset -c "$generator_cores" "$generator" bench "$@" --target "$system" --seeds "$(seq -s , -f 127.0.0.1:%g "$port" $((port + nodes - 1)))"
 }
 
 cpu_ticks() {

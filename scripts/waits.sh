@@ -41,7 +41,7 @@ shift
 read -ra flags <<<"${FLAGS:-}"
 runs=()
 for rate in $rates; do
-  runs+=("${workload[@]}" --servers 3000 --rate "$rate" --warmup 2s --duration "${DURATION:-8s}" --spin --no-verify "${flags[@]}" +)
+  runs+=("${workload[@]}" --servers 3000 --rate "$rate" --warmup 2s --duration "${DURATION:-8s}" --spin --stages --no-verify "${flags[@]}" +)
 done
 
 # summarize keeps what a reader needs to trust a report, and ends with its waits.
@@ -49,7 +49,9 @@ summarize() {
   awk '
     /^(score update|rank read|generator lateness) / { waits[$1] = "p50 " $(NF - 3) " p99 " $(NF - 2) " p99.9 " $(NF - 1) " max " $NF }
     /^the latencies are void/ { void = " VOID" }
-    /^(generator:|the latencies|errors: [^0]|WRONG|longest gap|surge:|so far:|stage|  +[0-9]+  ")/ { print }
+    /^cores at/ { cores = $0 }
+    /^stages/ { print cores; print }
+    /^(generator:|errors: [^0]|WRONG|surge:|so far:|  +[0-9]+  ")/ { print }
     /^verified/ { verified = $0 }
     /^all / { served = $3 }
     /^not verified/ {

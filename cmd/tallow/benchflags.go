@@ -130,6 +130,7 @@ type benchWorkloadFlags struct {
 	Patient       bool          `group:"Load" help:"Have game servers wait out refusals for overload, which otherwise become errors."`
 	Even          bool          `group:"Load" help:"Send at a constant rate, without the peaks and clumps."`
 	Seed          uint64        `group:"Load" placeholder:"N" help:"Fixes the operations (default: from the start time)."`
+	Stages        bool          `help:"Ask the board's primary, the seeds and the first gateway where the time went."`
 	NoVerify      bool          `help:"Leave the final comparison to a later tallow bench verify."`
 }
 
@@ -166,6 +167,7 @@ func (f *benchWorkloadFlags) plan() bench.Plan {
 		Habits:   bench.Habits{Gateways: strings.Join(f.Gateway, ","), NoIDs: f.NoIDs, GiveUpAfter: f.GiveUpAfter},
 		Servers:  cmp.Or(f.Servers, preset.Servers),
 		Patient:  f.Patient,
+		Stages:   f.Stages,
 		Spin:     f.Spin,
 		Warmup:   f.Warmup,
 		Duration: cmp.Or(f.Duration, preset.Duration),

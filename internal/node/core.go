@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/stages"
 	"lanternfall.example/tallow/internal/front/calls"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -20,6 +21,7 @@ import (
 type core struct {
 	host    *serve.Host // nil until the node is registered
 	started time.Time
+	busy    time.Duration // in turns
 	output  output
 	// full says which partitions want no more requests. Any goroutine may read it.
 	full  [clustermap.SlotCount]atomic.Bool
@@ -102,8 +104,9 @@ func (n *Node) IsFull(partition clustermap.PartitionID) bool { return n.full[par
 // takeTurn runs the inbox's events, and delivers what they have made. It reports whether work is left over.
 func (n *Node) takeTurn() (more bool) {
 	n.meters.cpu.NoteRunning()
+	began := time.Since(n.started)
 	if n.host != nil {
-		n.host.SetTime(time.Since(n.started))
+		n.host.SetTime(began)
 	}
 	more = n.inbox.take(&n.taken, crowdedAt)
 	for _, posted := range n.taken.posted {
@@ -115,6 +118,7 @@ func (n *Node) takeTurn() (more bool) {
 	}
 	n.taken.clear()
 	n.deliver()
+	n.busy += time.Since(n.started) - began
 	return more
 }
 
@@ -135,6 +139,7 @@ func (n *Node) admit(requests []*call.Request) {
 		}
 		n.noteKey(request)
 		request.AdmittedAt = now
+		request.Trace.Enter(stages.Admission)
 		n.host.Submit(request)
 	}
 }
@@ -150,6 +155,9 @@ func (out *output) flushLinks() {
 func (n *Node) deliver() {
 	out := &n.output
 	out.flushLinks() // before the replies (R19)
+	if n.host != nil {
+		n.host.NoteSent()
+	}
 	calls.Finish(out.finished)
 	for _, report := range out.reports {
 		report.Passwords = n.config.otherPasswordDigests()

@@ -83,6 +83,8 @@ func (n *Node) replicationFigures() []figure {
 		{"problems", int64(len(n.findings().Problems)), "Problems that this node reports to tallow status."},
 		{"clock_skew_seconds", n.clockSkew(), "This machine's clock, less the cluster's time; 0 while that is unknown."},
 		{"socket_threads", int64(n.loop.SocketThreads()), "Threads that serve clients' sockets; 0 while the main thread has time for them."},
+		{"core_busy_milliseconds_total", n.busy.Milliseconds(), "Time in which the core has worked, without clients' sockets."},
+		{"polling_milliseconds_total", n.loop.Spun().Milliseconds(), "CPU time in which threads have polled for work instead of sleeping."},
 		{"peer_links", int64(len(n.links)), "Open links to other nodes."},
 		{"suspected_peers", int64(stats.SuspectedPeers), "Peers that are silent, deaf or stalled."},
 		{"held_requests", int64(stats.HeldRequests), "Requests that wait for a primary, the disk or their turn."},

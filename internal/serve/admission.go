@@ -3,6 +3,7 @@ package serve
 import (
 	"time"
 
+	"lanternfall.example/tallow/internal/base/stages"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -267,6 +268,7 @@ func (a *admission) logRequest(p pending) {
 		a.noteLogged(&p)
 	}
 	r.host.closeCall(p.Request) // by the commit it would have left the cache, and decoding again is quicker
+	r.traceLogged(&p)
 	r.inflight.writes.Push(p)
 	r.inflight.seen.note(p.Conn, p.at.Seq)
 	r.shedder.noteStart()
@@ -278,6 +280,7 @@ func (a *admission) logRequest(p pending) {
 // startRead runs a read, for one slice at least.
 func (a *admission) startRead(p pending) {
 	r := a.replica
+	p.Trace.Enter(stages.Apply)
 	if p.Lookup != nil {
 		p.Call.Inputs = p.Lookup.Inputs
 	}

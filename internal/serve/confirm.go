@@ -1,6 +1,9 @@
 package serve
 
-import "lanternfall.example/tallow/internal/proto/call"
+import (
+	"lanternfall.example/tallow/internal/base/stages"
+	"lanternfall.example/tallow/internal/proto/call"
+)
 
 // A read at the primary runs at once, but its reply is held until the protocol has shown that no newer primary existed (R4).
 
@@ -23,6 +26,7 @@ func (r *partition) awaitConfirmation(p pending) {
 	if reads := r.inflight.reads.Items(); len(reads) == 0 || reads[len(reads)-1].round != p.round {
 		r.WantRound()
 	}
+	p.Trace.Enter(stages.Confirm)
 	r.inflight.reads.Push(p)
 }
 

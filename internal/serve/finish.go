@@ -93,6 +93,7 @@ func (h *Host) finish(request *call.Request, outcome call.Outcome) {
 
 func (h *Host) handBack(request *call.Request) {
 	h.closeCall(request)
+	traceReturn(request)
 	h.Clients.Finish(request)
 }
 

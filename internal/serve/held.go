@@ -131,6 +131,7 @@ func (q *heldRequests) unqueued(yield func(*flow) bool) {
 func (a *admission) hold(p pending, why obstacle) {
 	r := a.replica
 	h, q, key := r.host, &a.held, flowKey(p.Request, why)
+	r.traceHeld(p.Request, why)
 	f := q.flows[key]
 	if f == nil {
 		if q.flows == nil {
@@ -239,6 +240,7 @@ func (a *admission) giveTurn(list *fifo.Queue[*flow]) (more bool) {
 			h.refuseOutOfTurn(p.Request, true)
 		} else {
 			why = a.dispatch(p)
+			r.traceHeld(p.Request, why)
 		}
 		if why == none {
 			a.popHeld(f)

@@ -5,6 +5,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/base/overload"
+	"lanternfall.example/tallow/internal/base/stages"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/replica"
@@ -47,10 +48,11 @@ type Host struct {
 	stats         Stats
 
 	// These spare allocations.
-	spareFlows fifo.Queue[*flow]
-	calls      call.Pool
-	upcoming   []call.Previewed             // gathers what the Machine is shown next
-	run        [previewCalls]call.Committed // working memory of applyRun
+	unsentTraces []*stages.Trace
+	spareFlows   fifo.Queue[*flow]
+	calls        call.Pool
+	upcoming     []call.Previewed             // gathers what the Machine is shown next
+	run          [previewCalls]call.Committed // working memory of applyRun
 }
 
 // New returns a Host that holds nothing until SetMap is called. Its log must have been synced up to its Mark.

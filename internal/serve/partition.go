@@ -29,6 +29,7 @@ type partition struct {
 
 	admission admission
 	inflight  inflight
+	traced    fifo.Queue[tracedEntry]
 	shedder   shedder
 	window    window
 	share     timeShare
@@ -65,7 +66,9 @@ func partitionOf(r *replica.Replica) *partition { return r.Service().(*partition
 
 // step does all that the partition's state allows: it commits, applies, starts held requests, and sends what those have logged.
 func (r *partition) step() {
-	r.AdvanceCommit()
+	if r.AdvanceCommit(); r.traced.Len() > 0 {
+		r.traceCommit()
+	}
 	if r.running != nil {
 		r.resumeRunning()
 	}

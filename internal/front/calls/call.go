@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/buffers"
+	"lanternfall.example/tallow/internal/base/stages"
 	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -185,6 +186,12 @@ func (op *Call) Begin(size int, write bool) {
 	ln := op.line
 	op.Write, op.startedAt, op.Waited = write, ln.worker.now, ln.worker.now-ln.receivedAt
 	ln.hasWritten = ln.hasWritten || write
+	if ln.worker.sampler.Pick() {
+		op.beginTrace()
+	}
+	if ln.forwarder != nil {
+		op.Trace.Enter(stages.Nodes)
+	}
 	ln.pipe.Start(&op.Command)
 	op.holdRequest(size)
 }
@@ -281,6 +288,7 @@ func (op *Call) conclude() {
 		then(op)
 		return
 	}
+	op.traceAnswer()
 	op.count()
 	op.noteTaken()
 	if op.Refused != nil && op.refusal() != command.NotRefused {
@@ -324,6 +332,9 @@ func (op *Call) Release() {
 		op.Released()
 	}
 
+	if op.Trace != nil {
+		ln.worker.ended = append(ln.worker.ended, op.Trace)
+	}
 	if ln.shedRun == op {
 		ln.shedRun = nil
 	}

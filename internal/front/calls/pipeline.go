@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"lanternfall.example/tallow/internal/base/stages"
 	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -87,6 +88,9 @@ func (op *Call) StopFollowers() { op.line.pipe.StopAll(&op.Command) }
 func (op *Call) Pass(brief bool) bool {
 	ln := op.line
 	passes := ln.pipe.Pass(&op.Command, brief)
+	if !passes {
+		op.Trace.Enter(stages.Connection)
+	}
 	if !passes && op.Write {
 		ln.owed = max(ln.owed, owesTaken)
 	}
@@ -151,6 +155,7 @@ type owner struct{ line *Line }
 func (o owner) Send(cmd *pipeline.Command) {
 	op, w := callOf(&cmd.Request), o.line.worker
 	if op.Resume != nil {
+		op.Trace.Enter(stages.Nodes)
 		op.Resume(nil)
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/prefetch"
+	"lanternfall.example/tallow/internal/base/stages"
 	"lanternfall.example/tallow/internal/front/pacing"
 	"lanternfall.example/tallow/internal/front/stats"
 	"lanternfall.example/tallow/internal/front/transport"
@@ -40,6 +41,9 @@ type Worker struct {
 	// Spare slices, swapped with those in use to save allocations.
 	spareDirty    []*Line
 	spareFinished []*call.Request
+
+	sampler stages.Sampler
+	ended   []*stages.Trace
 
 	calls   callPool
 	payload []byte
@@ -110,6 +114,7 @@ func (w *Worker) Turn() (busy bool) {
 	for _, ln := range dirty {
 		ln.dirty = false
 		ln.client.Advance()
+		w.endTraces()
 	}
 	clear(dirty)
 	w.spareDirty = dirty[:0]
@@ -158,6 +163,9 @@ func (w *Worker) submit() {
 	if len(w.batch) > 0 {
 		if w.speculate != nil {
 			w.speculate(w.batch)
+		}
+		for _, request := range w.batch {
+			request.Trace.Enter(stages.Inbox)
 		}
 		w.host.Submit(w.batch)
 		clear(w.batch)

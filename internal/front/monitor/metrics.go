@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"lanternfall.example/tallow/internal/base/stages"
 	"lanternfall.example/tallow/internal/front/stats"
 )
 
@@ -30,9 +31,10 @@ func (m Metrics) Within(prefix string) Metrics { return Metrics{m.out, m.prefix 
 // conventions, a name that ends in _total is a counter's, and milliseconds become seconds.
 func (m Metrics) Add(name, help string, value float64, labels ...string) {
 	kind := prometheus.GaugeValue
-	if stem, found := strings.CutSuffix(name, "_milliseconds"); found {
-		name, value = stem+"_seconds", value/1000
-	} else if strings.HasSuffix(name, "_total") {
+	if strings.Contains(name, "_milliseconds") {
+		name, value = strings.Replace(name, "_milliseconds", "_seconds", 1), value/1000
+	}
+	if strings.HasSuffix(name, "_total") {
 		kind = prometheus.CounterValue
 	}
 	m.out <- prometheus.MustNewConstMetric(m.describe(name, help, labels), kind, value)
@@ -56,6 +58,11 @@ func (m Metrics) AddClients(recorder *stats.Recorder) {
 	m.Add("connections_evicted_total", "Connections closed for stalling or for holding too much.", float64(totals.Evicted))
 	m.addLatencies("read", totals.Reads)
 	m.addLatencies("write", totals.Writes)
+	sampled := recorder.Stages().Totals()
+	for stage := range stages.Stage(stages.Count) {
+		m.Add("stage_seconds_total", "Time that requests have spent in each stage, from samples.", sampled.Spent[stage].Seconds(), "stage", stage.String())
+		m.Add("slow_waits_total", "Requests that took "+stages.SlowWait.String()+" or more, by their longest stage, from samples.", float64(sampled.SlowWaits[stage]), "cause", stage.String())
+	}
 	for name, c := range recorder.Commands() {
 		m.Add("command_calls_total", "Commands that have run, or been queued in a block.", float64(c.Calls), "command", name)
 		m.Add("command_errors_total", "Commands answered with an error, refusals and redirects included.", float64(c.Rejected+c.Failed), "command", name)

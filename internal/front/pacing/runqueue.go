@@ -65,9 +65,10 @@ type Place struct {
 	next   *Place
 	since  time.Duration
 
-	visiting bool // its socket has just been read
-	unlucky  bool // its latest input is to be refused, if the worker is late
-	inputAt  time.Duration
+	visiting  bool // its socket has just been read
+	unlucky   bool // its latest input is to be refused, if the worker is late
+	inputAt   time.Duration
+	unreadFor time.Duration // at most, before that
 	// Its latest refusals for overload lasted from firstRefusedAt to refusedAt, and began after so many commands.
 	firstRefusedAt, refusedAt time.Duration
 	commandsBefore            uint64
@@ -93,7 +94,15 @@ func (p *Place) AwaitsVisit() bool { return p.pace == resting && !p.visiting }
 func (p *Place) EndVisit() { p.visiting = false }
 
 // NoteInput is told of each read that brings some.
-func (p *Place) NoteInput() { p.inputAt, p.unlucky = *p.pacer.now, p.pacer.strain.draw() }
+func (p *Place) NoteInput() {
+	p.inputAt, p.unlucky, p.unreadFor = *p.pacer.now, p.pacer.strain.draw(), p.pacer.sockets.Wait
+	if p.pace != watched {
+		p.unreadFor = p.inputAt - p.since
+	}
+}
+
+// SocketWait estimates how long the latest input had waited to be read.
+func (p *Place) SocketWait() time.Duration { return p.unreadFor }
 
 // UnreadSince returns how old the socket's input can be, given a time since which the poller has looked at all that it watches.
 func (p *Place) UnreadSince(polledAt time.Duration) time.Duration {

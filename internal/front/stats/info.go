@@ -3,6 +3,7 @@ package stats
 import (
 	"context"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 // Sections returns the recorder's part of INFO, under Redis's names. RunsCommands tells a node from a gateway.
 func (r *Recorder) Sections(runsCommands bool) []session.Section {
 	stats, latest := r.Totals(), r.rates.Load()
-	return append([]session.Section{
+	return slices.Concat([]session.Section{
 		{Name: "Clients", Fields: []session.Field{{Name: "maxclients", Value: stats.MostConnections}, {Name: "blocked_clients", Value: stats.Blocked}}},
 		{Name: "Memory", Fields: []session.Field{{Name: "mem_clients_normal", Value: stats.BufferedBytes}}},
 		{Name: "Stats", Fields: []session.Field{
@@ -28,7 +29,7 @@ func (r *Recorder) Sections(runsCommands bool) []session.Section {
 		}},
 		cpuSection(),
 		r.commandsSection(runsCommands),
-	}, r.errorSections()...)
+	}, r.errorSections(), r.stageSections())
 }
 
 func cpuSection() session.Section {

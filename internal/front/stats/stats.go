@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/stages"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/survey"
 )
@@ -54,6 +55,8 @@ type Totals struct {
 // A Shard is one event loop's share of the counts.
 type Shard struct {
 	Evicted, ProtocolErrors, Commands, BytesIn, BytesOut atomic.Uint64
+	// Stages is the whole server's.
+	Stages *stages.Table
 
 	reads, writes latencies
 	byCommand     []commandCounters // by Spec.Index
@@ -72,6 +75,7 @@ func (s *Shard) NoteLatency(isWrite bool, took time.Duration) {
 // A Recorder holds all of a server's counts. Any goroutine may use it.
 type Recorder struct {
 	shards  []Shard
+	stages  stages.Table
 	gauges  func() Gauges
 	started time.Time
 	rates   atomic.Pointer[rates]
@@ -81,6 +85,7 @@ type Recorder struct {
 func NewRecorder(loops int, gauges func() Gauges) *Recorder {
 	r := &Recorder{shards: make([]Shard, loops), gauges: gauges, started: time.Now()}
 	for i := range r.shards {
+		r.shards[i].Stages = &r.stages
 		r.shards[i].byCommand, r.shards[i].errors.byCode = make([]commandCounters, len(command.All())), map[string]*int64{}
 	}
 	r.rates.Store(new(rates))

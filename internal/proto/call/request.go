@@ -6,6 +6,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/budget"
 	"lanternfall.example/tallow/internal/base/prefetch"
+	"lanternfall.example/tallow/internal/base/stages"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -60,6 +61,8 @@ type Request struct {
 	Waited time.Duration
 	// AdmittedAt is when the core took it, counted from the node's start.
 	AdmittedAt time.Duration
+	// Trace is nil unless the request is sampled.
+	Trace *stages.Trace
 	// Lookup is set once the primary has begun to ask about subscribers for a block or a script.
 	Lookup *SubscriberLookup
 	// Trailing is how many more for its partition were waiting in its connection then.

@@ -48,6 +48,8 @@ type Plan struct {
 	ReconnectAfter time.Duration
 	// Patient has the game servers wait out refusals for overload.
 	Patient bool
+	// Stages asks the servers where the time went.
+	Stages bool
 	// Spin has stock clients' lanes poll instead of sleeping. That takes the generator's wake-ups out of
 	// the latencies, and is off by default because it needs cores of its own: see journal/lean-generator.md.
 	Spin bool

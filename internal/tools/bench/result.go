@@ -34,7 +34,8 @@ type Result struct {
 	Settled int            `json:"settled,omitempty"`
 	Shape   workload.Shape `json:"shape"`
 	// Surge is nil if the run had none.
-	Surge *measure.Surge `json:"surge,omitempty"`
+	Surge      *measure.Surge `json:"surge,omitempty"`
+	Breakdowns []Breakdown    `json:"breakdowns,omitempty"`
 	// Verdict is nil until the store has been verified.
 	Verdict *ledger.Verdict  `json:"verdict,omitempty"`
 	Search  *Search          `json:"search,omitempty"`
@@ -86,6 +87,9 @@ func (r *Result) Print(w io.Writer) {
 		}
 		r.Figures.Print(w)
 		measure.Printf(w, "requests sent again: %d\n", r.Resends)
+	}
+	for i := range r.Breakdowns {
+		r.Breakdowns[i].print(w)
 	}
 	if r.Settled > 0 {
 		measure.Printf(w, "doubtful writes settled after the run: %d\n", r.Settled)
@@ -157,6 +161,7 @@ func Merge(first string, others ...string) (*Result, error) {
 			return nil, err
 		}
 		merged.Figures.Add(next.Figures)
+		merged.Breakdowns = append(merged.Breakdowns, next.Breakdowns...)
 		merged.Resends += next.Resends
 		merged.Faults += next.Faults
 		merged.Settled += next.Settled

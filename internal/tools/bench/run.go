@@ -52,7 +52,13 @@ func (s *Session) run(ctx context.Context, plan Plan, progress io.Writer) (*Resu
 	result := &Result{Version: resultVersion, Target: s.target, Dataset: data, Servers: plan.Servers, Pipeline: plan.Pipeline, Echo: plan.Echo, Shape: plan.Shape}
 	resentBefore := s.resends()
 	var ended outcomes
-	result.Figures, result.Overloaded = s.drive(ctx, plan, data, checker, &ended, progress)
+	origin := plan.origin()
+	stopWatching := func() []Breakdown { return nil }
+	if plan.Stages && plan.Shard == 0 {
+		stopWatching = s.watchServers(context.WithoutCancel(ctx), plan, origin)
+	}
+	result.Figures, result.Overloaded = s.drive(ctx, plan, origin, data, checker, &ended, progress)
+	result.Breakdowns = stopWatching()
 	result.Faults, result.Settled = ended.faults.Load(), len(ended.doubts.writes)
 	s.settle(ended.doubts.writes, func(write ledger.Ticket) []any { return data.Command(write.Operation) }, checker)
 	result.Resends = s.resends() - resentBefore
@@ -79,13 +85,18 @@ func (p Plan) openLedger() (ledger.Ledger, error) {
 	return open, nil
 }
 
-// drive runs the lanes until each has all its replies.
-func (s *Session) drive(ctx context.Context, plan Plan, data workload.Dataset, checker *ledger.Checker, ended *outcomes, progress io.Writer) (_ *measure.Figures, overloaded bool) {
+// origin returns when the warm-up ends, if the run is the next thing to do.
+func (p Plan) origin() time.Time {
 	runtime.GC() // so that the garbage of loading is not collected on the clock
-	origin := time.Now().Add(plan.Warmup)
-	if !plan.StartAt.IsZero() {
-		origin = origin.Add(time.Until(plan.StartAt)) // keeps the monotonic reading
+	origin := time.Now().Add(p.Warmup)
+	if !p.StartAt.IsZero() {
+		origin = origin.Add(time.Until(p.StartAt)) // keeps the monotonic reading
 	}
+	return origin
+}
+
+// drive runs the lanes until each has all its replies.
+func (s *Session) drive(ctx context.Context, plan Plan, origin time.Time, data workload.Dataset, checker *ledger.Checker, ended *outcomes, progress io.Writer) (_ *measure.Figures, overloaded bool) {
 	recorder := measure.StartRecorder(origin, plan.lanes(), progress)
 	stopMeter := s.meterProcessor(origin)
 	ctx, stop := context.WithCancel(ctx)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,11 +23,17 @@ func TestBothTallowTargets(t *testing.T) {
 			requireRight(t, runAndVerify(t, load(t, session), testPlan()))
 
 			plan := testPlan()
-			plan.Schedule.Mix = workload.Event
+			plan.Schedule.Mix, plan.Stages = workload.Event, true
 			event := runAndVerify(t, session, plan)
 			requireRight(t, event)
 			if _, timed := event.Figures.Operations[workload.AroundRead.String()]; !timed {
 				t.Error("the event read no page around a member")
+			}
+			showsCommit := func(b Breakdown) bool {
+				return b.Slowest["disk"]+b.Slowest["backup"]+b.Slowest["commit"] > 0 && b.Slowest["apply"] > 0 && b.Slowest["reply"] > 0
+			}
+			if !slices.ContainsFunc(event.Breakdowns, showsCommit) {
+				t.Errorf("no node shows the stages of an update: %+v", event.Breakdowns)
 			}
 		})
 	}
