@@ -264,6 +264,9 @@ func (a *admission) logRequest(p pending) {
 	if mayPush(&p) {
 		a.lastPush = p.at.Seq
 	}
+	if p.Wait != nil {
+		p.Wait.Turn = r.host.NextTicket()
+	}
 	if a.waiters != nil {
 		a.noteLogged(&p)
 	}
@@ -343,12 +346,12 @@ func (a *admission) start(p pending, logged bool) obstacle {
 		return none
 	}
 	if a.yieldsToWaiters(&p) {
-		return lockedKey
+		return a.waitForKeys(&p)
 	}
 	logged = logged || a.followsWaiter(&p)
 	switch verdict := a.judgeLocks(&p, logged); {
 	case verdict == twophase.Hold:
-		return lockedKey
+		return a.waitForKeys(&p)
 	case verdict == twophase.Refuse:
 		p.Reply.Body = resp.AppendBulk(p.Reply.Body, (&twophase.Answer{Outcome: twophase.Locked}).AppendTrailer(nil))
 		h.finish(p.Request, call.Done)

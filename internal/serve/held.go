@@ -326,7 +326,7 @@ func (a *admission) holdAgain(started []pending) {
 	slices.SortFunc(all, byTicket)
 	for _, p := range all {
 		p.DiscardReply()
-		a.takeBack(p.Request)
+		a.takeBack(&p)
 		a.hold(p, noTurn)
 	}
 	a.forgetStocks()

@@ -64,7 +64,7 @@ func (a *admission) keepsPop(p pending, lock *twophase.Lock) bool {
 // returnToLine holds a fenced call that has left no trace, ahead of what was sent behind it.
 func (a *admission) returnToLine(p pending) {
 	p.DiscardReply()
-	a.takeBack(p.Request)
+	a.takeBack(&p)
 	p.followsPush = false
 	_ = a.replica.host.callOf(p.Request).Decode() // a review needs its keys
 	a.currentGate()

@@ -20,8 +20,8 @@ var roundOver = resp.AppendOK(nil)
 // joinsLine parks a new blocking pop whose keys have waiters, or are known to be empty at the end of the log, and reports whether
 // it did. The data may still show an element that is meant for another, and a provisional pop may have locked that.
 func (a *admission) joinsLine(p *pending) bool {
-	r, ws := a.replica, a.waiters
-	if ws == nil || !mayWait(p.Request) || p.Wait.Waiter != nil || !p.Write || !isCommand(p.Call) || !p.Call.Commands[0].IsPoll() {
+	ws := a.waiters
+	if ws == nil || !isNewBlockingPop(p) {
 		return false
 	}
 	cmd, isAllEmpty, hasOthers := &p.Call.Commands[0], true, false
@@ -35,11 +35,30 @@ func (a *admission) joinsLine(p *pending) bool {
 			isAllEmpty, hasOthers = isAllEmpty && l.isExact, hasOthers || len(l.sleepers)+len(l.keyCluster().arrivals) > 0
 		}
 	}
-	if !isAllEmpty && !hasOthers || !r.host.Machine.MayWait(r.id, p.Call, r.host.Now()) {
-		return false
+	return (isAllEmpty || hasOthers) && a.parksNewPop(p)
+}
+
+func isNewBlockingPop(p *pending) bool {
+	return mayWait(p.Request) && p.Wait.Waiter == nil && p.Write && isCommand(p.Call) && p.Call.Commands[0].IsPoll()
+}
+
+// parksNewPop makes a waiter of a request that may be one, and reports whether it did.
+func (a *admission) parksNewPop(p *pending) bool {
+	r := a.replica
+	parks := isNewBlockingPop(p) && r.host.Machine.MayWait(r.id, p.Call, r.host.Now())
+	if parks {
+		a.park(p.Request, false)
 	}
-	a.park(p.Request, false)
-	return true
+	return parks
+}
+
+// waitForKeys is for a request whose keys are locked, or owed to waiters. A blocking pop waits
+// among the waiters, since in any other queue a later one could pass it.
+func (a *admission) waitForKeys(p *pending) obstacle {
+	if a.parksNewPop(p) {
+		return none
+	}
+	return lockedKey
 }
 
 // startPoll parks or answers a prepared request that would find nothing, and reports whether it did.

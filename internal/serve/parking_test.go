@@ -3,6 +3,7 @@ package serve
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -35,10 +36,15 @@ func newSuccessor() stockedPrimary {
 
 // pop sends a command on a connection of its own. Its wait may be nil.
 func (p *lockingPrimary) pop(line string, wait *call.Wait) *call.Request {
+	return p.popAs(nil, line, wait)
+}
+
+// popAs is pop for a provisional one of that name.
+func (p *lockingPrimary) popAs(name []byte, line string, wait *call.Wait) *call.Request {
 	cmd, _ := command.Parse(bytes.Fields([]byte(line)))
 	p.number++
 	turn := call.Turn{Refusals: new(call.Refusals), Number: p.number, Since: p.number}
-	request := &call.Request{Write: true, Takes: cmd.Takes(), Conn: p.number, Turn: turn, Payload: cmd.AppendPayload(nil), Wait: wait}
+	request := &call.Request{Write: true, Takes: cmd.Takes(), Conn: p.number, Turn: turn, Payload: cmd.AppendPayload(nil), Wait: wait, PopName: name}
 	p.r.host.Submit(request)
 	return request
 }
@@ -237,6 +243,51 @@ func TestWaiterIsServedBeforeADeleteWhateverCameBeforeItsPush(t *testing.T) {
 		p.run(16*stepTime, func() {})
 		if served := slices.Index(p.ended, w[0]); served < 0 || served > slices.Index(p.ended, removal) {
 			t.Errorf("behind %s, a pushed job is deleted before its waiter has run", write)
+		}
+	}
+}
+
+// Workers come and give up between any two steps, also while earlier ones have been woken and are not in the log yet.
+func TestBlockingPopsAreServedInOrderWheneverTheyArrive(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		p, _ := parkWaiters()
+		var waiting, answered []*call.Request
+		for range 40 {
+			switch action := random.IntN(8); {
+			case action < 3:
+				waiting = append(waiting, p.popAs(fmt.Append(nil, "1-waiter", p.number), "BLPOP wallet 0", new(call.Wait)))
+			case action == 3:
+				p.do("RPUSH wallet a b", nil)
+			case action == 4 && len(waiting) > 0:
+				at := random.IntN(len(waiting))
+				waiting[at].Abandoned.Store(true)
+				waiting[at].Wait.Ended.Store(true)
+				waiting[at].Wait.Review()
+				waiting = slices.Delete(waiting, at, at+1)
+			case action == 5 && len(answered) > 0:
+				if random.IntN(3) > 0 {
+					p.deliver(answered[0])
+				} else {
+					p.withdraw(answered[0])
+				}
+				answered = answered[1:]
+			default:
+				p.run(stepTime, func() {})
+			}
+			for _, pop := range p.ended {
+				at := slices.Index(waiting, pop)
+				if at > 0 {
+					t.Fatalf("seed %d: worker %d is answered before worker %d", seed, pop.Number, waiting[0].Number)
+				}
+				if at == 0 {
+					waiting = waiting[1:]
+				}
+				if pop.Wait != nil && pop.Outcome == call.Done {
+					answered = append(answered, pop)
+				}
+			}
+			p.ended = nil
 		}
 	}
 }

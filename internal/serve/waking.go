@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -313,9 +312,15 @@ func (a *admission) startWaiter(w *waiter) {
 	}
 }
 
-// takeBack is told of a request that was logged, and must be logged again. If it is a waiter, it has its turn back.
-func (a *admission) takeBack(request *call.Request) {
-	if w := waiterOf(request); w != nil && w.Write {
+// takeBack is told of a request that was logged, and must be logged again. A blocking pop has its turn back, even if it has
+// never waited.
+func (a *admission) takeBack(p *pending) {
+	if w := waiterOf(p.Request); w != nil && w.Write {
 		a.waiters.move(w, started)
+	} else if p.Logged && mayWait(p.Request) && a.replica.host.callOf(p.Request).Decode() == nil && isNewBlockingPop(p) {
+		w = a.addWaiter(p.Request)
+		w.turn = p.Wait.Turn
+		a.waiters.enter(w, started)
+		a.waiters.doubt(w.lines...)
 	}
 }

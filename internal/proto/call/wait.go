@@ -15,6 +15,8 @@ type Wait struct {
 	Since time.Duration
 	// Began is that moment on the core's clock. The core sets it when the request arrives.
 	Began time.Duration
+	// Turn is set by the core when the request is logged. It orders one that has never waited among the waiters, should it have to start again.
+	Turn uint64
 	// Ended may be set at any time. Whoever sets it must then have Review called on the core.
 	Ended atomic.Bool
 	// IsSilent, if set, reports whether the link that the request came on has stopped showing signs of life. The core calls it.

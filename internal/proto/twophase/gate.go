@@ -47,6 +47,7 @@ type loggedStep struct {
 	holder holder
 	keys   []uint64 // sorted hashes, which replace the holder's
 	isPop  bool
+	aborts bool
 }
 
 // A Visitor is a decoded call at a Gate.
@@ -134,7 +135,7 @@ const (
 // NoteLogged is told of each step as it is logged.
 func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
 	if v.PopName != nil {
-		g.logged = append(g.logged, loggedStep{seq, v.holder(), v.hashes(), true})
+		g.logged = append(g.logged, loggedStep{seq: seq, holder: v.holder(), keys: v.hashes(), isPop: true})
 		return
 	}
 	if v.Step.Kind != Prepare && v.Step.Kind != Finish {
@@ -147,7 +148,7 @@ func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
 	if v.TakesLock() {
 		keys = v.hashes()
 	}
-	g.logged = append(g.logged, loggedStep{seq, holderOf(v.Step.Attempt, v.Step.Slot), keys, false})
+	g.logged = append(g.logged, loggedStep{seq: seq, holder: holderOf(v.Step.Attempt, v.Step.Slot), keys: keys, aborts: !v.Step.Commit})
 }
 
 // NoteStop is told that the log has stopped, so that none of the steps in it will run.
@@ -280,7 +281,7 @@ type holderKind uint8
 const (
 	loggedPops  holderKind = iota // only provisional pops, whose entries have yet to be applied
 	appliedPops                   // only provisional pops, of which some have their locks
-	aShare
+	aShare                        // or pops that nobody may join
 )
 
 // nextHolders appends those who will have a key at the end of the log.
@@ -297,6 +298,7 @@ func (g *Gate) nextHolders(next []holder, hash uint64, locks []lockedKey) (_ []h
 				if next = slices.Delete(next, at, at+1); at < applied {
 					applied--
 				}
+				isShare = isShare || step.aborts && at < len(next) // the pops over it will start again, and a new one would pass them
 			}
 		case len(next) == 0:
 			next, isShare = append(next, step.holder), !step.isPop

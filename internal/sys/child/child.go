@@ -73,6 +73,12 @@ func (p *Process) State() *os.ProcessState {
 // Signal sends a signal, unless the process has ended.
 func (p *Process) Signal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
 
+// Pause freezes the process until it gets SIGCONT. On a busy machine its threads can run for long after the signal, so this waits for them.
+func (p *Process) Pause() {
+	p.Signal(syscall.SIGSTOP)
+	awaitStop(p.PID())
+}
+
 // Kill ends the process at once and waits until it is gone.
 func (p *Process) Kill() {
 	p.Signal(syscall.SIGKILL)

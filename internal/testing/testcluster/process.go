@@ -108,7 +108,7 @@ func (p *Process) Restart() {
 }
 
 // Pause freezes the process with SIGSTOP.
-func (p *Process) Pause() { p.running.Signal(syscall.SIGSTOP) }
+func (p *Process) Pause() { p.running.Pause() }
 
 // Resume lets a paused process go on.
 func (p *Process) Resume() { p.running.Signal(syscall.SIGCONT) }
@@ -131,7 +131,7 @@ func (p *Process) SaveDisk() (rollBack func()) {
 		defer p.Resume()
 	}
 	saved := filepath.Join(p.t.TempDir(), p.Name)
-	// A system call that was under way can still rename or remove a file.
+	// Off Linux, a system call that was under way can still rename or remove a file.
 	Eventually(p.t, func() error { return replaceDir(saved, p.Dir) })
 	return func() {
 		p.t.Helper()
