@@ -13,3 +13,6 @@ withdrawals, failed 68 of 2,000 seeds. The fix passes 100,000. Making only the p
 
 **A second cause was in the tests.** `Pause` returned when it had sent `SIGSTOP`. On a busy machine the gateway then ran on for long enough
 to take the jobs. It now waits until every thread has stopped, which every test that pauses a process had assumed.
+
+**Cost.** 50 workers' `BLPOP` on a full list, through a gateway on a busy machine, in three alternating runs: 7,300, 9,300 and 7,000 a second before, and 8,100, 5,900 and 4,900 after.
+With producers beside them there was no clear change. A new line of waiters must see its key idle once, which is the likely cause.
