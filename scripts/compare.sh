@@ -30,6 +30,10 @@ options:
   --generator PATH         the binary that generates load (default: built from this tree)
   --nodes N                Tallow's nodes, 3 or more (5)
   --node-flags 'FLAGS'     more flags for `tallow node`
+  --delay DURATION         delay each packet between Tallow's nodes by this, such as 500us for a round trip of 1 ms
+  --delay-cores LIST       a core for that, which it keeps busy (the generator's)
+  --packet-cap N           drop what each of Tallow's nodes sends and receives beyond N packets a second
+                           (this and --delay need root, and run everything in a network namespace of its own)
   --companion PATH         a program to run after the load, with the argument 0, and beside each benchmark, with its
                            number; it finds Tallow through $TALLOW, $SEEDS, $CONTROLLERS and $GATEWAY
   --cpu-log FILE           gets a line for each benchmark: the cores that the system used, in the median second
@@ -46,6 +50,7 @@ fail() {
   exit 2
 }
 
+arguments=("$@")
 server_cores=0-7
 node_cores=()
 gateway_cores=()
@@ -57,6 +62,9 @@ tallow=
 generator=
 nodes=5
 node_flags=()
+delay=
+delay_cores=
+packet_cap=
 companion=
 cpu_log=
 valkey_bin=
@@ -80,6 +88,9 @@ while [[ ${1:-} == -* ]]; do
     --generator) generator=$2 ;;
     --nodes) nodes=$2 ;;
     --node-flags) read -ra node_flags <<<"$2" ;;
+    --delay) delay=$2 ;;
+    --delay-cores) delay_cores=$2 ;;
+    --packet-cap) packet_cap=$2 ;;
     --companion) companion=$2 ;;
     --cpu-log) cpu_log=$2 ;;
     --valkey-bin) valkey_bin=$2/ ;;
@@ -104,6 +115,15 @@ for cores in "$server_cores" "${node_cores[@]}" "${gateway_cores[@]}" "$generato
   taskset -c "$cores" true || fail "cannot run on cores $cores; see --help"
 done
 
+# shellcheck source=/dev/null
+source "$(dirname "$0")/network.sh"
+if [[ -n $delay$packet_cap ]]; then
+  [[ $system == tallow* && ${packet_cap:-100} =~ ^[1-9][0-9]{2,}$ ]] || fail "--delay and --packet-cap are for Tallow, and a cap is 100 or more"
+  ((nodes <= 31)) || fail "--delay and --packet-cap take 31 nodes at most"
+  [[ ${COMPARE_NAMESPACE_OF:-} == "$$" ]] || COMPARE_NAMESPACE_OF=$$ exec unshare --net "$0" "${arguments[@]}"
+  ip link set lo up
+fi
+
 # The servers that this script starts have no password, whatever the caller's own cluster has.
 unset TALLOW_PASSWORD
 
@@ -121,7 +141,7 @@ clean_up() {
   if (($? != 0)) && ((${#pids[@]} > 0)); then
     tail -n 5 "$work"/*.log >&2
   fi
-  for pid in "${pids[@]}"; do
+  for pid in "${pids[@]}" ${delay_pid:+"$delay_pid"}; do
     { kill -KILL "$pid" && wait "$pid"; } 2>/dev/null || true
   done
   rm -rf "$work"
@@ -150,8 +170,10 @@ await() {
 listening() { (: <>"/dev/tcp/127.0.0.1/$1") 2>/dev/null; }
 
 start_nodes() {
+  local as_group=()
   for ((i = 0; i < nodes; i++)); do
-    server_cores=${node_cores[i]:-${node_cores[-1]}} serve "n$i" "$tallow" node --name "n$i" --machine "m$i" --dir "$work/n$i" --controllers "$controllers" \
+    [[ -z $packet_cap ]] || as_group=(setpriv --regid "$(group_of "$i")" --clear-groups)
+    server_cores=${node_cores[i]:-${node_cores[-1]}} serve "n$i" "${as_group[@]}" "$tallow" node --name "n$i" --machine "m$i" --dir "$work/n$i" --controllers "$controllers" \
       --listen "127.0.0.1:$((port + i))" --peer-listen "127.0.0.1:$((peer_port + i))" "${node_flags[@]}"
   done
 }
@@ -168,7 +190,16 @@ restart_nodes() {
   await "$tallow" status --controllers "$controllers"
 }
 
+start_delay() {
+  go build -C "$(dirname "$0")/.." -o "$(realpath "$work")/delay" ./scripts/delay
+  divert_ports delay "$peer_port" $((peer_port + nodes - 1))
+  taskset -c "${delay_cores:-$generator_cores}" "$work/delay" delay "$delay" &
+  delay_pid=$!
+}
+
 start_tallow() {
+  [[ -z $delay ]] || start_delay
+  [[ -z $packet_cap ]] || cap_packets "$packet_cap" "$nodes" "$port" "$peer_port"
   for i in 0 1 2; do
     serve "c$i" "$tallow" controller --dir "$work/c$i" --listen "127.0.0.1:$((controller_port + i))" --controllers "$controllers"
   done
@@ -295,6 +326,7 @@ for argument in "$@" +; do
     wait $!
     [[ ${benchmark[*]} != *--surge* && -z $companion || $system != tallow* ]] || report_strain
     [[ $system != tallow* ]] || report_handovers
+    [[ -z $packet_cap ]] || echo "packets dropped so far at each node: $(dropped_packets)" >&2
     benchmark=()
   else
     benchmark+=("$argument")

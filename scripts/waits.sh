@@ -8,7 +8,7 @@ usage: [VARIABLE=VALUE...] scripts/waits.sh finale|slice [OPTIONS OF compare.sh]
 
 The finale runs on five nodes that share 8 cores. The slice is all of the event's updates, through
 all the gateways, and the reads of the first, which has 2 cores; its three nodes have 4 cores each.
-They need a machine of 12 and 32 cores. The last line of each rate's report has the waits in ms.
+They need a machine of 13 and 32 cores. The last line of each rate's report has the waits in ms.
 
   SYSTEM    tallow-plain for the finale, tallow-gateway for the slice; see compare.sh
   RATES     30000 or 400000; several are run in turn on one load
@@ -17,6 +17,7 @@ They need a machine of 12 and 32 cores. The last line of each rate's report has 
   DURATION  8s
   FLAGS     more flags for tallow bench, such as --echo
 
+For a cloud's disks and zones: scripts/waits.sh finale --delay 500us --node-flags --simulate-log-delay=1ms
 To compare builds, keep one generator: scripts/waits.sh finale --generator NEW --tallow OLD
 TEXT
 }
@@ -25,13 +26,13 @@ case ${1:-} in
   finale)
     system=${SYSTEM:-tallow-plain} rates=${RATES:-30000}
     workload=(finale)
-    layout=(--server-cores 0-7 --generator-cores 8-11 --pin 2 --io-threads 2)
+    layout=(--server-cores 0-7 --generator-cores 8-11 --delay-cores 12 --pin 2 --io-threads 2)
     ;;
   slice)
     system=${SYSTEM:-tallow-gateway} rates=${RATES:-400000}
     workload=(event --slice "${EDGES:-24}")
     layout=(--nodes 3 --node-cores '0-3 4-7 8-11' --node-flags '--memory 8GiB' --gateways "${EDGES:-24}"
-      --gateway-cores '12-13 14-25' --server-cores 14-25 --generator-cores 26-31)
+      --gateway-cores '12-13 14-25' --server-cores 14-25 --generator-cores 26-30 --delay-cores 31)
     ;;
   -h | --help) usage && exit ;;
   *) usage >&2 && exit 2 ;;
@@ -51,7 +52,7 @@ summarize() {
     /^the latencies are void/ { void = " VOID" }
     /^cores at/ { cores = $0 }
     /^stages/ { print cores; print }
-    /^(generator:|errors: [^0]|WRONG|surge:|so far:|  +[0-9]+  ")/ { print }
+    /^(generator:|errors: [^0]|WRONG|surge:|so far:|packets dropped|  +[0-9]+  ")/ { print }
     /^verified/ { verified = $0 }
     /^all / { served = $3 }
     /^not verified/ {
