@@ -55,7 +55,7 @@ type Options struct {
 func (o *Options) forDriver() driver.Options {
 	options := driver.Options{
 		Seeds: o.Seeds, User: o.User, Password: o.Password, TLS: o.TLS, Timeout: o.Timeout, QuietAfter: o.QuietAfter, Patient: o.Patient,
-		RESP3: o.RESP3, Dial: o.Dial, RedisCluster: o.RedisCluster, NoRequestIDs: o.NoRequestIDs, AfterWrites: o.AfterWrites,
+		RESP3: o.RESP3, Dial: o.Dial, RedisCluster: o.RedisCluster, NoRequestIDs: o.NoRequestIDs, AfterWrites: o.AfterWrites, UsesEdges: true,
 	}
 	if login := o.Login; login != nil {
 		options.Renew = func(next *driver.Options) { next.User, next.Password = login() }

@@ -27,6 +27,7 @@ type commandLine struct {
 	Drain            drainCommand            `cmd:"" help:"Move every replica off a node."`
 	Remove           removeCommand           `cmd:"" help:"Drain a node, or replace a dead one's replicas, and forget it."`
 	Copies           copiesCommand           `cmd:"" help:"Change how many replicas each partition has."`
+	Hot              hotCommand              `cmd:"" help:"Spread a hot key's clients over several nodes."`
 	Rebalance        rebalanceCommand        `cmd:"" help:"Even out the nodes' bytes and load."`
 	Recover          recoverCommand          `cmd:"" help:"Go on without machines that are gone for good, at the risk of losing writes."`
 	ResetDefaultUser resetDefaultUserCommand `cmd:"" help:"Let TALLOW_PASSWORD do everything again, if no user is left who may change users."`

@@ -160,7 +160,7 @@ func (n *Node) deliver() {
 	}
 	calls.Finish(out.finished)
 	for _, report := range out.reports {
-		report.Passwords = n.config.otherPasswordDigests()
+		report.Passwords, report.Edges = n.config.otherPasswordDigests(), *n.edge.reports.Load()
 		n.session.Report(*report)
 	}
 	for _, then := range out.last {

@@ -105,6 +105,8 @@ func (n *Node) servePeer(conn *peer.Conn) {
 		err = n.librarian.serve(conn)
 	case purpose == purposeUsersCheck:
 		err = n.answerUsersCheck(conn)
+	case purpose == purposeTicket:
+		err = n.grantTicket(conn)
 	case purpose == purposeRelay:
 		n.messenger.hub.Serve(n.life, conn)
 	case purpose == purposeDigest:

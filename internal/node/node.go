@@ -54,6 +54,7 @@ type Node struct {
 
 	messenger *messenger
 	librarian *librarian
+	edge      *edge
 	users     *users.Directory
 	slowLog   *slowlog.Log
 	surveys   *semaphore.Weighted
@@ -147,7 +148,10 @@ func (n *Node) run(ctx context.Context) error {
 		return err
 	}
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
-	n.start(life, first)
+	if err := n.start(life, first); err != nil {
+		stop()
+		return err
+	}
 	n.logger.Info("serving", "incarnation", n.self.Incarnation, "clients", n.config.ClientAddr, "read_port", n.config.readPort(), "peers", n.config.PeerAddr)
 
 	<-ctx.Done()
@@ -198,7 +202,7 @@ func (n *Node) register(ctx context.Context, ended clustermap.Incarnation) (*clu
 	return first, errors.Join(n.folder.join(0, first.Level), n.store.RaiseFormat(), n.saved.saveIfVital(saved, first, n.self))
 }
 
-func (n *Node) start(life context.Context, first *clustermap.Map) {
+func (n *Node) start(life context.Context, first *clustermap.Map) error {
 	n.life, n.copier = life, newCopier(n)
 	n.auditor = newAuditor(n)
 	n.store.Miscounted = n.auditor.recount
@@ -213,6 +217,10 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 	n.slowLog, n.surveys = slowlog.New(n.config.Name, n.config.SlowerThan, n.config.SlowLogLength), semaphore.NewWeighted(concurrentSurveys)
 	serverConfig.SlowLog, serverConfig.Survey = n.slowLog, n.surveyCluster
 	n.server = server.New(serverConfig, n)
+	var err error
+	if n.edge, err = n.newEdge(); err != nil {
+		return err
+	}
 	note := n.loadTimeNote()
 
 	n.OnCore(func() {
@@ -250,6 +258,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 	n.tasks.Go(func() { n.keepPeerMarksSaved(life) })
 	n.tasks.Go(func() { n.keepUsersCurrent(life) })
 	n.tasks.Go(func() { n.freeSpaceAside(life) })
+	n.tasks.Go(func() { n.edge.run(life) })
 	n.tasks.Go(func() {
 		if err := n.session.Run(life, n.update); err != nil {
 			n.fail(err)
@@ -261,6 +270,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) {
 			n.fail(err)
 		}
 	})
+	return nil
 }
 
 // update takes news from the controllers.
@@ -307,6 +317,7 @@ func (n *Node) adoptMap(next *clustermap.Map) {
 	previous := n.clusterMap.Swap(next)
 	n.server.NoteMap(previous, next)
 	n.messenger.noteMap()
+	raise(n.edge.hasMap)
 	n.engine.SetIDRetention(next.IDRetention)
 	n.engine.SetRestore(next.Restore)
 	n.host.SetMap(next)

@@ -26,6 +26,7 @@ func (n *Node) reportUsage(ctx context.Context) {
 	ticker := time.NewTicker(usageInterval)
 	defer ticker.Stop()
 	var largest []values.BigKey
+	var packets packetMeter
 	for round := 0; ; round++ {
 		select {
 		case <-ctx.Done():
@@ -40,7 +41,7 @@ func (n *Node) reportUsage(ctx context.Context) {
 		for _, key := range largest {
 			usage.Largest = append(usage.Largest, control.KeyUsage{Key: shortKey(key.Name), Amount: key.Bytes})
 		}
-		usage.CPU = n.measureCPU()
+		usage.CPU, usage.Packets, usage.Slots = n.measureCPU(), packets.rate(usageInterval), n.server.TakeSlotLoads(usageInterval)
 		if disk, err := vfs.Default.GetDiskUsage(n.config.Dir); err == nil {
 			usage.Disk.Free = int64(disk.AvailBytes)
 		}

@@ -33,6 +33,9 @@ func (q *partitionQueue) answer(r *request, reply Reply, err error, now instant)
 		q.advance(now)
 		return
 	}
+	if q.conn.edge && (verdict == inDoubt || code.Is(ErrUnavailable) && verdict == busy) {
+		q.client.edges.avoid(q.conn.address, now)
+	}
 	switch verdict {
 	case stored:
 		if q.mustRunAgain(r) {
@@ -130,7 +133,9 @@ func (q *partitionQueue) succeed(r *request, reply Reply, err error) {
 	}
 	if q.state == flowing && q.failures > 0 {
 		q.failures, q.lastError = 0, nil
-		q.client.router.learn(q.partition, q.conn.address, q.conn.address)
+		if !q.conn.edge {
+			q.client.router.learn(q.partition, q.conn.address, q.conn.address)
+		}
 	}
 	q.noteError(r, err)
 	if r.stream != noStream && r.isWithheldBy(err) {

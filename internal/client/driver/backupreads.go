@@ -86,7 +86,7 @@ func (s *readSplit) note(partition int, atBackup bool, took time.Duration, now i
 func (s *readSplit) giveUp(now instant) { s.share, s.pausedUntil = 0, now+failurePause }
 
 func (q *partitionQueue) noteRead(r *request, now instant) {
-	if c := q.client; r.suitsBackup() && q.failures == 0 && !c.options.RedisCluster {
+	if c := q.client; r.suitsBackup() && q.failures == 0 && !q.conn.edge && !c.options.RedisCluster {
 		c.reads.note(q.partition, q.atBackup, now-r.attempt.sentAt, now)
 	}
 }
@@ -94,16 +94,20 @@ func (q *partitionQueue) noteRead(r *request, now instant) {
 // chooseConn returns the connection for a run that begins with r.
 func (q *partitionQueue) chooseConn(r *request) *conn {
 	c := q.client
+	q.atBackup, q.edgesIn = false, c.edges.edition
+	if edge := c.edges.edgeFor(r); edge != "" {
+		return c.connFor(edge, connKind{edge: true})
+	}
 	wanted := q.key == keyOfQueue(backupStream, q.partition) && c.reads.share > 0 || q.key.isOfStream() && c.reads.draw(r, q.partition)
 	address := c.router.primary(q.partition)
-	if q.atBackup = false; wanted && q.failures == 0 {
+	if wanted && q.failures == 0 {
 		replicas := c.router.routes.replicas(q.partition)
 		backups := slices.DeleteFunc(replicas[1:], func(other string) bool { return other == "" || other == address })
 		if q.atBackup = len(backups) > 0; q.atBackup {
 			address = backups[c.reads.choice%len(backups)]
 		}
 	}
-	chosen := c.connFor(address, r.bulk)
+	chosen := c.connFor(address, connKind{bulk: r.bulk})
 	if q.atBackup && !chosen.readOnly {
 		chosen.readOnly = true
 		chosen.ask(resp.AppendCommand(nil, "READONLY"), ignoreReply)

@@ -47,6 +47,8 @@ type Client struct {
 	unfinished    map[streamID]int             // the bytes of each stream's requests, but for tiny ones
 	conns         map[string]*conn             // by address
 	bulkConns     map[string]*conn             // likewise
+	edgeConns     map[string]*conn             // likewise
+	edges         edgeRoutes
 	forgettable   map[clustermap.Slot][][]byte // the finished attempts of blocks across slots, by pivot
 	parkLinks     map[string]*duplex.Link      // by address
 	waitSites     map[int]*waitSite            // by partition
@@ -104,6 +106,7 @@ func newClient(options Options, cluster *identity) *Client {
 		unfinished:  make(map[streamID]int),
 		conns:       make(map[string]*conn),
 		bulkConns:   make(map[string]*conn),
+		edgeConns:   make(map[string]*conn),
 		failed:      make(failedDials),
 		forgettable: make(map[clustermap.Slot][][]byte),
 	}
@@ -230,11 +233,10 @@ func (c *Client) close() {
 	for _, queue := range c.queues {
 		queue.failAll(ErrClosed)
 	}
-	for _, conn := range c.conns {
-		conn.fail(ErrClosed)
-	}
-	for _, conn := range c.bulkConns {
-		conn.fail(ErrClosed)
+	for _, conns := range []map[string]*conn{c.conns, c.bulkConns, c.edgeConns} {
+		for _, conn := range conns {
+			conn.fail(ErrClosed)
+		}
 	}
 }
 

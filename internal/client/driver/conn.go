@@ -17,15 +17,15 @@ import (
 
 var errStrayReply = errors.New("the node sent a reply that was not asked for")
 
-// A conn is a connection to a node: the main one, or the one for bulk. Its commands are numbered from 0: their tags.
+// A conn is a connection to a node: the main one, the one for bulk, or the one to its edge. Its commands are numbered from 0: their tags.
 //
 // Unless a Loop drives it, it has a writing goroutine only while there is something to write, and a reading one
 // only while replies are owed. Whatever is submitted during one write goes out together in the next.
 type conn struct {
 	client  *Client
 	address string
-	bulk    bool
-	stop    context.CancelFunc // abandons the dial
+	connKind
+	stop context.CancelFunc // abandons the dial
 
 	// The rest is guarded by Client.mu.
 	socket           io.ReadWriteCloser   // nil until the handshake is done
@@ -54,6 +54,9 @@ type conn struct {
 	unconfirmed  []*request // writes that have their reply, and wait for that command's
 }
 
+// A connKind says what a connection is for. That of the main one is the zero value.
+type connKind struct{ bulk, edge bool }
+
 type buffer struct{ bytes []byte }
 
 var bufferPool = sync.Pool{New: func() any { return &buffer{bytes: make([]byte, 0, 16<<10)} }}
@@ -69,24 +72,27 @@ func (b *buffer) release() {
 }
 
 // connTo returns the main connection to a node, which may still be opening.
-func (c *Client) connTo(address string) *conn { return c.connFor(address, false) }
+func (c *Client) connTo(address string) *conn { return c.connFor(address, connKind{}) }
 
-func (c *Client) connsOfKind(bulk bool) map[string]*conn {
-	if bulk {
+func (c *Client) connsOfKind(kind connKind) map[string]*conn {
+	switch {
+	case kind.bulk:
 		return c.bulkConns
+	case kind.edge:
+		return c.edgeConns
 	}
 	return c.conns
 }
 
-func (c *Client) connFor(address string, bulk bool) *conn {
-	conns := c.connsOfKind(bulk)
+func (c *Client) connFor(address string, kind connKind) *conn {
+	conns := c.connsOfKind(kind)
 	if existing := conns[address]; existing != nil {
 		return existing
 	}
 	ctx, stop := context.WithTimeout(context.Background(), c.options.patience())
-	opened := &conn{client: c, address: address, bulk: bulk, stop: stop, writing: true}
+	opened := &conn{client: c, address: address, connKind: kind, stop: stop, writing: true}
 	conns[address] = opened
-	if bulk {
+	if kind.bulk {
 		opened.window.byPartition = make(map[int]int)
 	}
 	if err := c.failed.recent(address, now()); err != nil {
@@ -99,7 +105,11 @@ func (c *Client) connFor(address string, bulk bool) *conn {
 }
 
 func (c *conn) open(ctx context.Context) {
-	socket, node, err := connect(ctx, &c.client.options, c.address, mainModes)
+	modes := mainModes
+	if c.edge {
+		modes = edgeModes
+	}
+	socket, node, err := connect(ctx, &c.client.options, c.address, modes)
 	c.stop()
 	c.client.mu.Lock()
 	c.client.denied.note(c.address, err)
@@ -230,6 +240,7 @@ func (c *conn) nextBatch() *buffer {
 	if !c.client.options.RedisCluster && c.client.clock.readingDue(now()) {
 		c.ask(resp.AppendCommand(nil, timeCommand...), func(reply Reply, _ error) { c.client.clock.hear(reply) })
 	}
+	c.askForEdges(now())
 	if !c.reading && c.driver == nil {
 		c.reading = true
 		go c.readLoop()
@@ -410,12 +421,17 @@ func (c *conn) fail(cause error) {
 		go c.socket.Close()
 		client.lost.add(c.address, now)
 	}
-	delete(client.connsOfKind(c.bulk), c.address)
+	delete(client.connsOfKind(c.connKind), c.address)
+	if c.edge {
+		client.edges.avoid(c.address, now)
+	}
 	c.scheduleAdmission()
 	cause = fmt.Errorf("node %s: %w", c.address, cause)
 	for _, queue := range client.queues {
 		switch {
 		case queue.conn != c || queue.inFlight == 0:
+		case c.edge:
+			queue.withdraw(cause, now)
 		case isDenial(cause) && client.denied.all(client.router.routes.replicas(queue.partition)):
 			queue.failAll(cause)
 		default:

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,6 +26,7 @@ type identity struct {
 	pops          popOrder
 	crossings     coordinator.Crossings
 
+	lot     atomic.Int64 // picks their edges
 	cluster atomic.Uint64
 	routes  atomic.Pointer[clustermap.Routes]
 }
@@ -35,6 +37,16 @@ func (i *identity) share(routes topology) {
 	for have := i.routes.Load(); ok && (have == nil || have.Version < offered.Version); have = i.routes.Load() {
 		i.routes.CompareAndSwap(have, offered.Routes)
 	}
+}
+
+// TakeRoutes is for an edge, whose node has every map at once. Update encodes what has changed after some version.
+func (c *Client) TakeRoutes(update func(have clustermap.Version) []byte) error {
+	have := cmp.Or(c.identity.routes.Load(), new(clustermap.Routes))
+	routes, err := have.Apply(update(have.Version))
+	if err == nil {
+		c.identity.share(tallowRoutes{routes})
+	}
+	return err
 }
 
 // borrow takes a sibling's routes if they are newer. The seeds, and the nodes that this client last knew, may be long gone.

@@ -49,6 +49,10 @@
 // gateway can end a request's time early, and the driver then asks the node to refuse it, which often turns doubt into a refusal (expiry.go).
 // preflight.go, provisional.go and poporder.go protect such a client's pops.
 //
+// # At an edge
+//
+// An edge is a gateway inside a node. The Go client sends a hot slot's requests to one (edges.go), which forwards each run as a stream.
+//
 // # Work that no queue sends
 //
 // Package coordinator decides what a block across slots sends, and its steps are requests like any other (across.go, steps.go, throttle.go).

@@ -25,6 +25,9 @@ type Options struct {
 	// Renew, if set, may change User, Password and TLS in a copy of the options, for each new connection.
 	Renew func(*Options)
 
+	// UsesEdges sends a hot slot's requests to one of its edges. A gateway or edge must not set it: it is as good as one.
+	UsesEdges bool
+
 	RedisCluster, NoRequestIDs bool
 	AfterWrites                Command
 

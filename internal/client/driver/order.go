@@ -22,6 +22,15 @@ func (c Caller) InTurn(turn turns.Turn) Caller {
 	return c
 }
 
+// ForRun is for an edge, to which another client sends its runs on one connection. It returns a stream of its own for the run
+// that began with some command. Resent says that the request repeats one whose reply that client has lost.
+func (c Caller) ForRun(first uint64, resent bool) Caller {
+	const runStreams = 1 << 46                     // above all that Client.Stream gives
+	const spread = 0x9e3779b97f4a7c15 % runStreams // two runs that get the same would only wait for each other
+	c.stream, c.resent = runStreams+(c.stream*spread+streamID(first))%runStreams, resent
+	return c
+}
+
 // SeesOutage is for a gateway. It reports whether a node has failed this client, or two have left a probe unanswered,
 // within two Timeouts. A partition that is merely busy does neither.
 func (c *Client) SeesOutage() bool {

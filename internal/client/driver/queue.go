@@ -25,7 +25,7 @@ func keyOfQueue(stream streamID, partition int) queueKey {
 func (k queueKey) backsOff() bool { return streamID(k>>16) == backoffStream }
 
 func (k queueKey) isOfStream() bool {
-	return streamID(k>>16) != noStream && streamID(k>>16) < backupStream
+	return streamID(k>>16) != noStream && streamID(k>>16) < edgeStream
 }
 
 // unrouted is the partition of every request until the client has routes.
@@ -54,6 +54,7 @@ type partitionQueue struct {
 	conn     *conn // meaningful while the queue awaitsNode
 	room     room
 	routedIn int  // the router's edition in which conn was last known to be right
+	edgesIn  int  // likewise that of the client's edges
 	atBackup bool // conn is to a backup, and only reads are in flight
 	window   int  // bounds inFlight
 	run
@@ -128,6 +129,8 @@ func (c *Client) enqueue(r *request, now instant) {
 			stream = bulkStream
 		case r.kind == blockStep:
 			stream = stepStream
+		case stream == noStream && c.edges.edgeFor(r) != "":
+			stream = edgeStream
 		case stream == noStream && c.reads.draw(r, partition):
 			stream = backupStream
 		}
@@ -238,7 +241,7 @@ func (q *partitionQueue) send(r *request, now instant) {
 	}
 	q.correctDate(r, now)
 	q.conn.announceSender(r.sender, now)
-	if r.isInDoubt() && r.stream != noStream && !broken.Rule("D3 a resend is not announced") {
+	if (r.isInDoubt() || r.resent) && r.stream != noStream && !broken.Rule("D3 a resend is not announced") {
 		q.conn.announceResend()
 	}
 	if q.inFlight == 0 {
@@ -279,7 +282,7 @@ const shortestRest, longestRest = 2 * time.Millisecond, 100 * time.Millisecond
 // trouble has lasted, so it adds little to a short outage.
 func (q *partitionQueue) rest(now instant) {
 	q.isCanary = false
-	if q.round.rejected || (q.failures == 1 || errors.Is(q.lastError, errReplaced)) && q.client.router.primary(q.partition) != q.conn.address {
+	if q.round.rejected || (q.failures == 1 || errors.Is(q.lastError, errReplaced)) && q.hasOtherRoute() {
 		q.restart(now)
 		return
 	}
@@ -292,6 +295,14 @@ func (q *partitionQueue) rest(now instant) {
 		wait = q.backoff()
 	}
 	q.client.after(jitter(wait), q.wake)
+}
+
+// hasOtherRoute reports whether the next round will go to another node than the last.
+func (q *partitionQueue) hasOtherRoute() bool {
+	if q.conn.edge {
+		return q.edgesIn != q.client.edges.edition
+	}
+	return q.client.router.primary(q.partition) != q.conn.address
 }
 
 func (q *partitionQueue) wake() { q.restart(now()) }

@@ -159,6 +159,8 @@ type origin struct {
 	sender string
 	// neverWaits has blocking commands run as they would in a block. It marks the parts of a blocking command.
 	neverWaits bool
+	// resent says that it repeats another client's request, which may yet take effect.
+	resent bool
 	// pop may be nil.
 	pop *ProvisionalPop
 }
@@ -302,9 +304,10 @@ func (r *request) returnsData() bool {
 }
 
 // isWithheldBy reports whether an error leaves the caller without data that a later write might remove.
+// In the run of an edge's client any limit counts, since that client sends it all again if it loses the replies.
 func (r *request) isWithheldBy(err error) bool {
 	reply, isReply := err.(Error) //nolint:errorlint // Replies are never wrapped.
-	return isReply && r.returnsData() && reply.refusal() == command.Withheld
+	return isReply && (r.returnsData() || r.turn.InRuns) && reply.refusal() == command.Withheld
 }
 
 // failure returns the error for giving up: any doubt outranks the cause.

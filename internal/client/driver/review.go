@@ -119,7 +119,7 @@ func (q *partitionQueue) isMisrouted() bool {
 	if q.atBackup {
 		return q.awaitsNode() && q.client.reads.share == 0
 	}
-	if !q.awaitsNode() || q.routedIn == router.edition {
+	if !q.awaitsNode() || q.conn.edge || q.routedIn == router.edition {
 		return false
 	}
 	if q.conn.address != router.primary(q.partition) {
@@ -132,6 +132,10 @@ func (q *partitionQueue) isMisrouted() bool {
 // investigate looks for the reason why a queue's requests are not answered.
 func (q *partitionQueue) investigate(now instant) {
 	c, silence := q.client, now-q.heard
+	if q.conn.edge {
+		q.investigateEdge(now)
+		return
+	}
 	if q.atBackup {
 		c.reads.giveUp(now)
 		c.followRoutes(now)

@@ -17,6 +17,7 @@ import (
 // The subcommands of TALLOW that end the greeting of each kind of connection.
 var (
 	mainModes  = []string{"PIECES", "RUNS", "CONCURRENT", "TAGGED"}
+	edgeModes  = append([]string{"EDGE"}, mainModes...)
 	parkModes  = []string{"RUNS", "TAGGED"}
 	relayModes = []string{"RELAY"}
 )

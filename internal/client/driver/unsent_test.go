@@ -53,7 +53,7 @@ func (s stall) giveUpWrites(t *testing.T, sizes ...int) {
 
 func (s stall) conns() (all []*conn) {
 	for _, bulk := range []bool{false, true} {
-		for _, c := range s.client.connsOfKind(bulk) {
+		for _, c := range s.client.connsOfKind(connKind{bulk: bulk}) {
 			all = append(all, c)
 		}
 	}

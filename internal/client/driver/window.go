@@ -71,7 +71,7 @@ func (r *request) size() int { return max(len(r.wire), r.popBytes) }
 func (q *partitionQueue) hasRoomFor(r *request) bool {
 	c := q.conn
 	switch {
-	case q.inFlight >= q.window || q.isCanary || c.isBackedUp():
+	case q.inFlight >= q.window || q.isCanary || c.isBackedUp() || !q.mayFollowInRun(r):
 		return false
 	case q.atBackup && (!r.suitsBackup() || q.client.reads.share == 0):
 		return false

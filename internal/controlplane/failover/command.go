@@ -49,6 +49,8 @@ type Command struct {
 	Balanced uint64     `cbor:",omitempty"`
 	// Reachable lists nodes that were avoided for their broken links, and are to have their share again.
 	Reachable []clustermap.NodeID `cbor:",omitempty"`
+	// Edges change those of hot slots. They need Level6.
+	Edges []EdgeChange `cbor:",omitempty"`
 	// Clock sets the cluster's time anew.
 	Clock *clustermap.ClockChange `cbor:",omitempty"`
 	Order *Order                  `cbor:",omitempty"`
@@ -59,7 +61,7 @@ type Command struct {
 func (c *Command) empty() bool {
 	return c.Found == 0 && c.Level == 0 && c.NodeHas == 0 && c.Balanced == 0 && c.Order == nil && c.Clock == nil &&
 		len(c.Marks)+len(c.Present)+len(c.Vouched)+len(c.Liveness)+len(c.Registrations)+len(c.SetChanges)+len(c.Inquests)+len(c.Introduced)+
-			len(c.Deposals)+len(c.Tallies)+len(c.Handovers)+len(c.Stopping)+len(c.Barrings)+len(c.Moves)+len(c.Dormant)+len(c.Reachable) == 0
+			len(c.Deposals)+len(c.Tallies)+len(c.Handovers)+len(c.Stopping)+len(c.Barrings)+len(c.Moves)+len(c.Dormant)+len(c.Reachable)+len(c.Edges) == 0
 }
 
 func (c *Command) refused(err error) Outcome {
@@ -104,6 +106,7 @@ type Tally struct {
 type Order struct {
 	Init    *Init        `cbor:",omitempty"`
 	Restore *RestoreStep `cbor:",omitempty"`
+	Hot     *HotOrder    `cbor:",omitempty"`
 	// Users replace the map's, if those were last changed at the same version.
 	Users *clustermap.Users `cbor:",omitempty"`
 	// UsersEra, if set, must be the map's era for that, from Level5 on.

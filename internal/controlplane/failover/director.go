@@ -38,6 +38,7 @@ type Director struct {
 	askedAt    time.Time        // since when it has waited for each node's first report
 	nodes      []nodeWatch      // node n at index n-1
 	partitions []partitionWatch // by ID
+	slots      map[clustermap.Slot]*slotWatch
 
 	registrations []control.Registration
 	nodeHas       clustermap.Stamp
@@ -72,6 +73,7 @@ type nodeWatch struct {
 	suspects     []clustermap.Member
 	unready      []clustermap.PartitionID
 	passwords    []uint64
+	edges        []control.EdgeReport
 	usage        *control.Usage
 	hot          *control.PartitionUsage
 	cpu          control.CPU
@@ -80,6 +82,7 @@ type nodeWatch struct {
 // NewDirector returns a director for state, which the caller goes on applying commands to.
 func NewDirector(state *State, now time.Time) *Director {
 	d := &Director{Policy: DefaultPolicy(), steward: steward{since: now, outages: make(map[link]*outage)}, state: state, askedAt: now, givenUp: make(map[string]bool)}
+	d.slots = make(map[clustermap.Slot]*slotWatch)
 	d.Observe(now)
 	return d
 }
@@ -168,7 +171,7 @@ func (d *Director) Hear(now time.Time, report *control.Report) {
 		w.stopping, d.nextReview = true, time.Time{}
 	}
 	w.heard, w.reported, w.hungUp, w.ended = now, true, false, false
-	w.level, w.unreached = report.Level, report.Unreached
+	w.level, w.unreached, w.edges = report.Level, report.Unreached, report.Edges
 	w.diskHung, w.monitoring, w.unready, w.passwords = report.DiskHung, report.Monitoring, report.Unready, report.Passwords
 	d.hearLimp(report.From.Node, report.Limp)
 	w.have, w.durable, w.suspects = report.Have, max(w.durable, report.Durable), report.Suspects
@@ -185,7 +188,9 @@ func (d *Director) HungUp(member clustermap.Member) {
 	if d.state.Map.Current(member) {
 		w := &d.nodes[member.Node-1]
 		w.ended = w.ended || w.reported && !d.silent(member.Node)
-		w.hungUp = true
+		if w.hungUp = true; len(w.edges) > 0 { // its clients are about to ask for another edge
+			d.nextReview = time.Time{}
+		}
 	}
 }
 
@@ -243,6 +248,7 @@ func (d *Director) review(command *Command) {
 	command.Barrings, command.Present, command.Introduced = d.newBars(), d.present(), d.introduced()
 	command.Dormant = d.fallenDormant()
 	d.reviewDoubts(command)
+	d.reviewEdges(command)
 	for _, p := range d.partitionsToReview() {
 		d.reviewPartition(command, p)
 	}
@@ -270,6 +276,7 @@ type NodeHealth struct {
 	Level     clustermap.Level         `cbor:",omitempty"`
 	Unreached []clustermap.NodeID      `cbor:",omitempty"`
 	Unready   []clustermap.PartitionID `cbor:",omitempty"`
+	Edges     []control.EdgeReport     `cbor:",omitempty"`
 }
 
 // Health returns that of node n at index n-1. The result may be handed out.
@@ -278,7 +285,7 @@ func (d *Director) Health(now time.Time) []NodeHealth {
 	health := make([]NodeHealth, len(d.nodes))
 	for i, w := range d.nodes {
 		health[i] = NodeHealth{Heard: w.reported && !d.silent(clustermap.NodeID(i+1)), DiskHung: w.diskHung, Have: w.have, Usage: w.usage, Unready: w.unready}
-		health[i].Level, health[i].Unreached = w.level, w.unreached
+		health[i].Level, health[i].Unreached, health[i].Edges = w.level, w.unreached, w.edges
 	}
 	return health
 }

@@ -22,6 +22,9 @@ func (e *edit) obey(order *Order, unixSeconds int64) error {
 	if order.Users != nil {
 		return e.setUsers(*order.Users, order.UsersEra)
 	}
+	if order.Hot != nil {
+		return e.orderEdges(order.Hot)
+	}
 	if err := e.check(order); err != nil {
 		return err
 	}

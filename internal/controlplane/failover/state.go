@@ -127,6 +127,7 @@ func (s *State) Apply(command *Command) Outcome {
 	each(command.Handovers, e.handOver)
 	each(command.Moves, e.startMove)
 	each(command.Reachable, e.welcomeBack)
+	each(command.Edges, e.changeEdges)
 	if command.Order != nil {
 		outcome.OrderErr = e.obey(command.Order, command.OrderedAt)
 	}

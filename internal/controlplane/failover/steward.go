@@ -21,11 +21,13 @@ type Policy struct {
 	Settle time.Duration
 	// MovesPerNode is how many moves a node takes part in at a time, in each lane.
 	MovesPerNode int64
+	// KeepEdges is how long a slot keeps edges that its load no longer calls for.
+	KeepEdges time.Duration
 }
 
 // DefaultPolicy returns the values that controllers run with.
 func DefaultPolicy() Policy {
-	return Policy{DownAfter: downAfter, RepairAfter: time.Minute, Settle: 3 * time.Second, MovesPerNode: movesPerNode}
+	return Policy{DownAfter: downAfter, RepairAfter: time.Minute, Settle: 3 * time.Second, MovesPerNode: movesPerNode, KeepEdges: 10 * time.Minute}
 }
 
 const (

@@ -50,7 +50,7 @@ func (ln *Line) SendLongRepliesInPieces() {
 
 // isLong reports whether the call's reply is one to set aside.
 func (op *Call) isLong() bool {
-	long := op.Reply.More != nil || op.Write && len(op.Reply.Body) >= longWriteReplyBytes
+	long := op.Reply.More != nil || op.Write && !op.rendered && len(op.Reply.Body) >= longWriteReplyBytes
 	return long && op.Tag != pipeline.Untagged && op.line.longReplies != nil
 }
 

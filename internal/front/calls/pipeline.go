@@ -127,6 +127,8 @@ func (ln *Line) Cancel(tag int64) {
 		op.Abandoned.Store(true)
 		if op.Wait != nil {
 			ln.endWait(op.Wait)
+		} else if ln.forwarder != nil {
+			ln.forwarder.Cancel(op)
 		}
 	}
 }

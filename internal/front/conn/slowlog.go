@@ -46,6 +46,9 @@ func (c *Conn) declareSender(args [][]byte) bool {
 	return true
 }
 
+// IsGatewayLink reports whether the present commands are those of a gateway's client.
+func (c *Conn) IsGatewayLink() bool { return c.sender != "" }
+
 func (c *Conn) currentSender() string {
 	if c.sender != "" {
 		return c.sender

@@ -15,8 +15,9 @@ import (
 
 // A handler passes one connection's commands to the cluster. It implements conn.Handler.
 type handler struct {
-	conn  *conn.Conn
-	shard shard
+	gateway *gateway
+	conn    *conn.Conn
+	shard   shard
 
 	protocol resp.Protocol // of client and stream
 	client   *driver.Client
@@ -28,7 +29,11 @@ type handler struct {
 func (g *gateway) newHandler(c *conn.Conn) conn.Handler {
 	c.ServeAsOneServer()
 	c.Session().Transaction.AllowAcrossSlots()
-	return &handler{conn: c, shard: g.shardOf(c.Loop())}
+	return g.openHandler(c)
+}
+
+func (g *gateway) openHandler(c *conn.Conn) *handler {
+	return &handler{gateway: g, conn: c, shard: g.shardOf(c.Loop())}
 }
 
 // MustWait holds back what would leave the stream, within which alone order is kept, and what has no known partition.
@@ -42,7 +47,7 @@ func (h *handler) MustWait(parsed *command.Command) bool {
 
 // goesInRounds leaves out a poll of a stream behind a plain write, since rounds would keep that pipeline from timing out.
 func (h *handler) goesInRounds(parsed *command.Command) bool {
-	return parsed.GoesInRounds() && (parsed.Waits() || parsed.SpansSlots() || !h.conn.IsImpatient())
+	return parsed.GoesInRounds() && !h.conn.Tagged() && (parsed.Waits() || parsed.SpansSlots() || !h.conn.IsImpatient())
 }
 
 // useProtocol picks the client that speaks the connection's protocol, and tells it who is asking.
@@ -52,6 +57,14 @@ func (h *handler) useProtocol() {
 		h.stream = h.client.Stream()
 	}
 	h.stream.SetSender(h.conn.Session().Sender())
+}
+
+// streamOf returns the stream that keeps a call's order. At an edge, the callers of a Go client share a connection, and each of their runs has its own.
+func (h *handler) streamOf(op *conn.Call) driver.Caller {
+	if op.Concurrent {
+		return h.stream.ForRun(op.Since, op.Resent).InTurn(op.Turn)
+	}
+	return h.stream.InTurn(op.Turn)
 }
 
 // runLocal answers the connection-level commands that need a node.
@@ -77,6 +90,7 @@ func (h *handler) runLocal(op *conn.Call, parsed *command.Command) {
 
 func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 	h.useProtocol()
+	h.gateway.unpackScript(parsed)
 	switch slot := clustermap.SlotOf(parsed.Key); {
 	case parsed.Spec.Is(command.Local):
 		h.runLocal(op, parsed)
@@ -132,13 +146,13 @@ func (h *handler) Expire(op *conn.Call) bool {
 	case op == h.across.op:
 		h.across.transaction.Expire()
 	default:
-		h.stream.ExpireTurns(op.Slot, op.Number)
+		h.streamOf(op).ExpireTurns(op.Slot, op.Number)
 	}
 	return true
 }
 
 func (h *handler) forward(op *conn.Call, parsed *command.Command, done driver.Receiver) {
-	stream := h.stream.InTurn(op.Turn).ForPop(h.popOf(op))
+	stream := h.streamOf(op).ForPop(h.popOf(op))
 	if op.Then == nil { // the reply is the client's, and not for a WATCH
 		stream = stream.InPieces()
 	}
@@ -160,12 +174,12 @@ func (h *handler) popOf(op *conn.Call) *driver.ProvisionalPop {
 // Cancel implements calls.Forwarder.
 func (h *handler) Cancel(op *conn.Call) {
 	if op.IsRouted() {
-		h.stream.CancelTurn(op.Slot, op.Number)
+		h.streamOf(op).CancelTurn(op.Slot, op.Number)
 	}
 }
 
 // Urge implements calls.Forwarder.
-func (h *handler) Urge(op *conn.Call) { h.stream.Urge(op.Slot) }
+func (h *handler) Urge(op *conn.Call) { h.streamOf(op).Urge(op.Slot) }
 
 func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 	h.useProtocol()
@@ -188,6 +202,7 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 		commands = append(commands, driver.Command{"IFUNCHANGED", watch.Key, watch.Token})
 	}
 	for i, queued := range call.Commands {
+		h.gateway.unpackScript(&queued)
 		var wrappers driver.Command
 		if i == 0 && call.RequestID != nil {
 			wrappers = driver.Command{"ONCE", call.RequestID}
@@ -204,7 +219,7 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 		commands = append(commands, append(wrappers, queued.Args))
 	}
 	send := func(done driver.Receiver) {
-		h.stream.InTurn(op.Turn).ForPop(h.popOf(op)).InPieces().SendMulti(h.conn.Waiting(), done, commands...)
+		h.streamOf(op).ForPop(h.popOf(op)).InPieces().SendMulti(h.conn.Waiting(), done, commands...)
 	}
 	if op.Pass(false) {
 		send(h.relay(op))

@@ -33,7 +33,8 @@ func (h *handler) park(op *conn.Call, parsed *command.Command, wait *call.Wait, 
 
 // parkForRound answers "TALLOW PARK POP|PEEK age limit command...", whose times are in microseconds.
 // The age may be as of call.FarFuture, which no delay on the way can falsify.
-func (h *handler) parkForRound(op *conn.Call, args [][]byte) {
+func (h *handler) parkForRound(op *conn.Call, whole *command.Command) {
+	args := whole.Args[2:]
 	mode := call.WaitMode(args[0])
 	age, ageErr := strconv.ParseUint(string(args[1]), 10, 52)
 	limit, limitErr := strconv.ParseUint(string(args[2]), 10, 52)
@@ -44,6 +45,8 @@ func (h *handler) parkForRound(op *conn.Call, args [][]byte) {
 		op.Refuse(command.ErrNotInteger.Error())
 	case !parsed.Spec.Is(command.Blocks), mode != call.WaitOneRound && mode != call.WaitToPeek:
 		op.Refuse("ERR TALLOW PARK needs POP or PEEK, two times and a blocking command")
+	case h.mayRelay() && h.relays(parsed.Key):
+		h.relay(op).Run(op, whole)
 	default:
 		round := min(time.Duration(limit)*time.Microsecond, h.server.currentMap().IDRetention/roundsPerRetention)
 		wait := &call.Wait{Mode: mode, Age: time.Duration(age) * time.Microsecond}

@@ -51,11 +51,11 @@ func (h *handler) cluster(op *conn.Call, args [][]byte) {
 	}
 	switch subcommand := session.Subcommand(args); {
 	case subcommand == "slots" && len(args) == 2:
-		show(view.Slots(protocol))
+		show(view.WithDetours(h.detours()).Slots(protocol))
 	case subcommand == "shards" && len(args) == 2:
-		show(view.Shards(protocol))
+		show(view.WithDetours(h.detours()).Shards(protocol))
 	case subcommand == "nodes" && len(args) == 2:
-		show(h.server.currentView().Nodes(protocol, h.role()))
+		show(h.server.currentView().WithDetours(h.detours()).Nodes(protocol, h.role()))
 	case subcommand == "info" && len(args) == 2:
 		op.AnswerShared(view.Info(protocol))
 	case subcommand == "myid" && len(args) == 2:
@@ -112,6 +112,10 @@ func (h *handler) role() topology.Role {
 //   - PARTITION id command: one partition's reply to SCAN, KEYS, DBSIZE, RANDOMKEY or FLUSHALL. It is held or redirected
 //     like a command with a key.
 //   - PROBE: the PARTITION that follows only looks for the primary. If it reads, it waits for no lock.
+//   - EDGES lot: replies with a list for each hot slot: its number, and the addresses of the client's edge and spare, if it has
+//     any. The client draws lot, a number, once.
+//   - EDGE: the node serves the connection's commands with keys as a gateway does, and never redirects. After CONCURRENT,
+//     only the commands of one run keep their order.
 //   - RELAY: the connection then carries the subscriptions and messages of a whole process, as package pubsub describes.
 //
 // For gateways, which themselves answer PIPELINE and TIME:
@@ -125,7 +129,8 @@ func (h *handler) role() topology.Role {
 //   - UNREACHED address...: the gateway cannot reach those nodes now. It counts only from a user with all permissions.
 //   - USERS [version]: replies with the users' version, their rules if those are newer, and whether the node hears the
 //     controllers. With a version, it waits up to a second for a change.
-func (h *handler) extension(op *conn.Call, args [][]byte) {
+func (h *handler) extension(op *conn.Call, parsed *command.Command) {
+	args := parsed.Args
 	switch subcommand := session.Subcommand(args); {
 	case subcommand == "tagged" && len(args) == 2:
 		h.conn.TagReplies()
@@ -136,6 +141,10 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 	case subcommand == "concurrent" && len(args) == 2:
 		h.conn.TakeRuns(true)
 		op.Answer(resp.AppendOK(op.Reply.Body))
+	case subcommand == "edge" && len(args) == 2:
+		h.becomeEdge(op)
+	case subcommand == "edges" && len(args) == 3:
+		withTag(op, args[2], h.listEdges)
 	case subcommand == "again" && len(args) == 2:
 		h.conn.NoteResend()
 		op.Answer(resp.AppendOK(op.Reply.Body))
@@ -183,11 +192,11 @@ func (h *handler) extension(op *conn.Call, args [][]byte) {
 	case subcommand == "relay" && len(args) == 2:
 		h.conn.ServeRelay(op)
 	case subcommand == "park" && len(args) >= 6:
-		h.parkForRound(op, args[2:])
+		h.parkForRound(op, parsed)
 	case subcommand == "partition" && len(args) >= 4:
 		h.runOnPartition(op, args[2], args[3:])
 	default:
-		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "PIPELINE, TAGGED, RUNS, AGAIN, PIECES, MORE, CANCEL, EXPIRE, URGE, TIME, ROUTES, WATCH, PARK, RELAY and PARTITION"))
+		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "PIPELINE, TAGGED, RUNS, AGAIN, PIECES, MORE, CANCEL, EXPIRE, URGE, TIME, ROUTES, WATCH, EDGES, EDGE, PARK, RELAY and PARTITION"))
 	}
 }
 

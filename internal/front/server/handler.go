@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"time"
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -14,10 +15,13 @@ type handler struct {
 	conn   *conn.Conn
 	// probe is the latest command that TALLOW PROBE has announced.
 	probe uint64
+	// relaying is nil until the node first serves the connection as an edge.
+	relaying *relaying
+	seats    []seat
+	// unsampled counts the requests since the last sample, and receivedAt is when the latest came.
+	unsampled  int
+	receivedAt time.Duration
 }
-
-// MustWait is false, since the core keeps each partition's order.
-func (h *handler) MustWait(*command.Command) bool { return false }
 
 func (*handler) RunsAcrossSlots(*command.Spec) bool { return false }
 
@@ -25,7 +29,12 @@ func (*handler) RunAcrossSlots(op *conn.Call, _ *command.Command) {
 	op.Refuse(command.ErrCrossSlot.Error())
 }
 
-func (h *handler) IsFull(key []byte) bool { return h.isFull(clustermap.SlotOf(key)) }
+func (h *handler) IsFull(key []byte) bool {
+	if h.mayRelay() && h.relays(key) {
+		return h.relaying.IsFull(key)
+	}
+	return h.isFull(clustermap.SlotOf(key))
+}
 
 func (h *handler) isFull(slot clustermap.Slot) bool {
 	count := h.server.partitionCount()
@@ -35,11 +44,12 @@ func (h *handler) isFull(slot clustermap.Slot) bool {
 // IsElsewhere implements calls.Router.
 func (h *handler) IsElsewhere(partition clustermap.PartitionID) bool {
 	layout := h.server.currentMap()
-	return !h.readsAtBackup(partition) && redirectTarget(layout, layout.Partitions[partition], h.server.backend.Self()) != 0
+	return !h.readsAtBackup(partition) && !h.server.hot.Load().relays(partition) && redirectTarget(layout, layout.Partitions[partition], h.server.backend.Self()) != 0
 }
 
 func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 	switch {
+	case parsed.HasKey && !parsed.Spec.Is(command.Local) && h.runsAtEdge(op, parsed):
 	case parsed.Spec.Is(command.PerPartition):
 		h.runOnOwnPartitions(op, parsed)
 	case parsed.Spec.Is(command.Local):
@@ -56,13 +66,28 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 	}
 }
 
+// runsAtEdge reports whether it has relayed a command with a key, or has sent its client to an edge.
+func (h *handler) runsAtEdge(op *conn.Call, parsed *command.Command) bool {
+	if h.sample(parsed.Key, parsed.Writes()); !h.mayRelay() {
+		return false
+	}
+	relays := h.relays(parsed.Key)
+	if h.sendsToEdge(op, parsed.Key, relays) {
+		return true
+	}
+	if relays {
+		h.relay(op).Run(op, parsed)
+	}
+	return relays
+}
+
 // runLocal runs the connection-level commands that need a node.
 func (h *handler) runLocal(op *conn.Call, parsed *command.Command) {
 	switch parsed.Spec.Name {
 	case "cluster":
 		h.cluster(op, parsed.Args)
 	case "tallow":
-		h.extension(op, parsed.Args)
+		h.extension(op, parsed)
 	default:
 		op.Refuse("ERR '" + parsed.Spec.Name + "' is allowed only inside a MULTI block")
 	}
@@ -78,8 +103,9 @@ func (h *handler) CheckQueued(op *conn.Call, parsed *command.Command) error {
 	}
 	slot := clustermap.SlotOf(parsed.Key)
 	partition := slot.Partition(len(layout.Partitions))
-	var target clustermap.NodeID
-	if parsed.Writes() || !h.readsAtBackup(partition) {
+	relays := h.mayRelay() && h.relays(parsed.Key)
+	target := h.detourFor(slot, relays)
+	if target == 0 && !relays && (parsed.Writes() || !h.readsAtBackup(partition)) {
 		target = redirectTarget(layout, layout.Partitions[partition], h.server.backend.Self())
 	}
 	if target = op.Redirect(slot, partition, target); target == 0 {
@@ -91,6 +117,12 @@ func (h *handler) CheckQueued(op *conn.Call, parsed *command.Command) error {
 // RunBlock submits a block as one call, so that it is one entry in the log.
 func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 	key, hasKey := block.Key()
+	if hasKey {
+		if h.sample(key, block.Writes()); h.mayRelay() && h.relays(key) {
+			h.relay(op).RunBlock(op, block)
+			return
+		}
+	}
 	if hasKey && h.routeToKey(op, key) || !hasKey && h.routeAnywhere(op) {
 		h.conn.WithholdBlockReplies(op)
 		if block.IsRevocable() {

@@ -191,3 +191,5 @@ func (c *testClient) expectEnd() {
 		c.t.Fatalf("got %.100s and %v, want the end of the connection", value, err)
 	}
 }
+
+func (*fakeBackend) OpenEdge(*conn.Conn) EdgeHandler { panic("this node is no edge") }

@@ -4,6 +4,7 @@ package server
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -45,6 +46,8 @@ type Backend interface {
 	Time() int64
 	// Figures returns what INFO reports about the node. It may wait for the core.
 	Figures() Figures
+	// OpenEdge returns the handler to which the node, as an edge, gives a connection's commands. The cluster has been created by then.
+	OpenEdge(c *conn.Conn) EdgeHandler
 }
 
 // A Server serves clients on behalf of a [Backend].
@@ -55,6 +58,10 @@ type Server struct {
 	news    news
 	walks   walks
 	tenure  *tenure
+	// hot is nil while no slot is.
+	hot    atomic.Pointer[hotSlots]
+	dealer dealer
+	loads  slotLoads
 	// popNames names the provisional pops of the node's own clients.
 	popNames *requestid.Generator
 	// unreachedAt maps a node's ID to the time at which a gateway last reported it as out of reach.
@@ -75,8 +82,9 @@ type Stats struct {
 func New(config conn.Config, backend Backend) *Server {
 	s := &Server{backend: backend, news: news{leaving: map[clustermap.PartitionID]bool{}, next: make(chan struct{})}}
 	s.popNames, s.tenure = requestid.NewGenerator(), newTenure()
+	s.dealer.turns, s.loads.bySlot = map[clustermap.Slot]int{}, map[clustermap.Slot]*slotLoad{}
 	s.Server = conn.NewServer(config, conn.Service{
-		Open:    func(c *conn.Conn) conn.Handler { return &handler{server: s, conn: c} },
+		Open:    func(c *conn.Conn) conn.Handler { return &handler{server: s, conn: c, unsampled: rand.N(sampleEvery)} },
 		Info:    s.infoSections,
 		Cluster: true,
 		Backend: calls.Backend{Submit: backend.Submit, Explain: s.explain, Post: backend.Post, NewSpeculator: backend.NewSpeculator, IsShared: backend.IsShared},

@@ -34,6 +34,7 @@ type news struct {
 // NoteMap must be told of each map, by one goroutine, once the backend's Map returns it.
 func (s *Server) NoteMap(previous, next *clustermap.Map) {
 	s.updateTenure()
+	s.followHotSlots()
 	if previous == nil || len(previous.Partitions) == 0 || !s.news.follow(previous, next) {
 		return
 	}

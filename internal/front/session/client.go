@@ -34,9 +34,12 @@ func (s *Session) labelSetBy(args [][]byte) (label *string, text []byte) {
 }
 
 // HostAndUser returns what the connections of one client have in common.
-func (s *Session) HostAndUser() string {
+func (s *Session) HostAndUser() string { return s.Host() + " " + s.userName }
+
+// Host returns the client's address without its port. Any goroutine may call it.
+func (s *Session) Host() string {
 	host, _, _ := net.SplitHostPort(s.remoteAddr)
-	return host + " " + s.userName
+	return host
 }
 
 // LocalPort returns the port at which the client has connected.

@@ -78,6 +78,8 @@ type Session struct {
 	login            acl.Login
 	// loginInDoubt says that the login has been checked only against users that were in doubt.
 	loginInDoubt bool
+	// byTicket says that the client is another node, whose user is in no table.
+	byTicket bool
 
 	protocol                      resp.Protocol
 	name, library, libraryVersion string

@@ -51,6 +51,14 @@ func (t *Transaction) SpansSlots() bool { return t.block != nil && t.block.Spans
 // Block returns what has been watched and queued so far.
 func (t *Transaction) Block() *command.Block { return t.ensureBlock() }
 
+// Key returns the first that is watched or queued, if any.
+func (t *Transaction) Key() (key []byte, hasKey bool) {
+	if t.block == nil {
+		return nil, false
+	}
+	return t.block.Key()
+}
+
 // Open reports whether MULTI has been given, and neither EXEC nor DISCARD since.
 func (t *Transaction) Open() bool { return t.open }
 

@@ -50,7 +50,7 @@ func (s *Session) become(user *acl.User) {
 // logOut makes the client the default user, if that needs no password, or else a stranger.
 func (s *Session) logOut() {
 	s.host.config.Users.CheckLease()
-	s.users = s.host.config.Users.Current()
+	s.users, s.byTicket = s.host.config.Users.Current(), false
 	if user := s.users.Table[acl.Default]; user.IsOpen() {
 		s.login, _ = user.LogIn(nil)
 		s.loginInDoubt = s.users.Doubt != nil
@@ -63,12 +63,17 @@ func (s *Session) logOut() {
 // logIn returns the error to reply, or else has changed the user.
 func (s *Session) logIn(name string, password []byte) error {
 	current := s.host.config.Users.Current()
+	if holder := s.host.config.Users.Redeem(name, password); holder != nil {
+		s.users, s.login, s.loginInDoubt, s.byTicket = current, acl.Login{}, false, true
+		s.become(holder)
+		return nil
+	}
 	user := current.Table[name]
 	switch login, admitted := user.LogIn(password); {
 	case current.Doubt != nil && (!current.Presumed && !current.Open || user == nil):
 		return current.Doubt
 	case admitted:
-		s.users, s.login, s.loginInDoubt, s.refused.user = current, login, current.Doubt != nil, false
+		s.users, s.login, s.loginInDoubt, s.byTicket, s.refused.user = current, login, current.Doubt != nil, false, false
 		s.become(user)
 		return nil
 	case user == nil && current.Incomplete != nil:
@@ -97,6 +102,9 @@ func (s *Session) FollowUsers() (exists bool) {
 
 // findUser returns the user of the session's login, or nil if that has been deleted or should not have been admitted.
 func (s *Session) findUser() *acl.User {
+	if s.byTicket {
+		return s.user
+	}
 	if s.loginInDoubt {
 		login, admitted := s.users.Table.LogInAgain(s.login)
 		if !admitted {

@@ -72,6 +72,7 @@ type Directory struct {
 	mu        sync.Mutex
 	lease     lease
 	followers followers
+	tickets   sync.Map // by digest
 }
 
 // NewDirectory returns one that has only the default user. Password, if set, guards that user whenever it has none of its own.

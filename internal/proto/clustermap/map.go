@@ -24,6 +24,8 @@ type Map struct {
 	Controllers []string `cbor:",omitempty"`
 	RollCall    RollCall `cbor:",omitzero"`
 	Users       Users    `cbor:",omitzero"`
+	// Hot has the hot slots, in order. There are none below Level6.
+	Hot []*HotSlot `cbor:",omitempty"`
 	// Nodes holds node n at index n-1. Removed nodes keep their place.
 	Nodes []*Node
 	// Partitions is empty until the cluster is initialised.

@@ -46,6 +46,8 @@ type Command struct {
 	ScriptMayPublish bool
 	// NamesPop says likewise that [ScriptTaking.IsRevocable] holds for its script.
 	NamesPop bool
+	// CameByDigest says that a lone command had only the name of its script before [Command.SetScript].
+	CameByDigest bool
 	// IsUnheeded says that the script which has called the command drops its reply.
 	IsUnheeded bool
 	// Subscribers is the reply of a logged command that publishes.

@@ -81,7 +81,7 @@ func (s *Spec) sibling(namesScript bool) *Spec {
 
 // SetScript changes a command to take its script as text, or else packed behind its digest, which only a payload allows.
 func (c *Command) SetScript(script []byte, packed bool) {
-	c.Spec = c.Spec.sibling(packed)
+	c.Spec, c.CameByDigest = c.Spec.sibling(packed), c.Spec.Is(NamesScript)
 	c.Args[0], c.Args[1] = c.Spec.nameBytes, script
 }
 

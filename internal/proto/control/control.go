@@ -109,6 +109,8 @@ type Report struct {
 	Clock ClockReading
 	// Passwords has what Access.Password would be under each secret that the node has besides the one that it registered with.
 	Passwords []uint64 `cbor:",omitempty"`
+	// Edges has the slots of which the node is an edge, once it has tried their primaries.
+	Edges []EdgeReport `cbor:",omitempty"`
 
 	Answers      []Answer
 	SetChanges   []SetChange
@@ -157,13 +159,15 @@ type Resignation struct {
 type Usage struct {
 	Disk       Disk
 	CPU        CPU
+	Packets    int64            `cbor:",omitempty"` // a second, in and out, of its machine
 	Partitions []PartitionUsage // those that the node leads
 	Copies     []CopyProgress   // snapshots that it is sending
 	// FailedCopies lists the peers to which the latest snapshot could not be sent.
 	FailedCopies []CopyFailure `cbor:",omitempty"`
 	Hottest      []KeyUsage
 	Largest      []KeyUsage
-	Findings     Findings // what the node knows to be wrong with itself
+	Slots        []SlotUsage `cbor:",omitempty"` // the busiest
+	Findings     Findings    // what the node knows to be wrong with itself
 	// BadCertificate says that one of the node's certificates is no longer valid.
 	BadCertificate bool
 	// NoHardwareID says that the node cannot tell a copy of its machine from a reboot.

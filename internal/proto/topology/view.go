@@ -35,6 +35,7 @@ type View struct {
 
 	mu        sync.Mutex
 	encodings map[encodingKey][]byte
+	detoured  map[string]*View
 }
 
 // slotRange is a run of neighbouring slots that have one owner, and the same replicas.
@@ -64,12 +65,12 @@ type encodingKey struct {
 
 // NewView returns the view of a map from the node self.
 func NewView(layout *clustermap.Map, self clustermap.NodeID) *View {
-	return newView(layout, self, false)
+	return newView(layout, self, false, nil)
 }
 
-func newView(layout *clustermap.Map, self clustermap.NodeID, listsBackups bool) *View {
+func newView(layout *clustermap.Map, self clustermap.NodeID, listsBackups bool, detours []Detour) *View {
 	v := &View{layout: layout, self: self, listsBackups: listsBackups, encodings: make(map[encodingKey][]byte)}
-	v.withBackups = sync.OnceValue(func() *View { return newView(layout, self, true) })
+	v.withBackups = sync.OnceValue(func() *View { return newView(layout, self, true, detours) })
 	for _, node := range layout.Nodes {
 		// A node checks its address before it registers.
 		host, portText, _ := net.SplitHostPort(node.ClientAddr)
@@ -88,6 +89,9 @@ func newView(layout *clustermap.Map, self clustermap.NodeID, listsBackups bool) 
 			owner = self
 		}
 		ranges = append(ranges, slotRange{first, last, owner, v.replicasOf(partition, owner)})
+	}
+	for _, detour := range detours {
+		ranges = v.takeDetour(ranges, detour)
 	}
 	v.evenReplicas(ranges)
 	for _, r := range ranges {

@@ -29,6 +29,8 @@ type network struct {
 	cuts    map[route]bool
 	links   map[*link]bool
 	ports   map[route]net.Listener
+	// cutsEdges has the client ports go through proxies too, since edges call those.
+	cutsEdges bool
 }
 
 type route struct{ from, to string }
@@ -52,9 +54,13 @@ func (n *network) attach(node *testcluster.Process, seats []*testcluster.Process
 	for _, seat := range seats {
 		proxies = append(proxies, n.listen(testcluster.Address(n.t), seat.Addr, route{node.Name, seat.Name}))
 	}
+	if n.cutsEdges {
+		n.listen(public(node.Addr), node.Addr, route{to: node.Name})
+	} else {
+		node.Args[slices.Index(node.Args, "--listen")+1] = public(node.Addr)
+	}
 	n.listen(public(node.PeerAddr), node.PeerAddr, route{to: node.Name})
 	node.Addr = public(node.Addr)
-	node.Args[slices.Index(node.Args, "--listen")+1] = node.Addr
 	node.Args[slices.Index(node.Args, "--controllers")+1] = strings.Join(proxies, ",")
 	node.Args = append(node.Args, "--advertise", publicHost)
 }
@@ -93,8 +99,8 @@ func (n *network) relay(caller net.Conn, target string, r route) {
 	<-ended
 }
 
-// hello finds a caller's number in its handshake. A rig starts its nodes in order, so node i is n<i>.
-var hello = regexp.MustCompile(`"sender":"node(\d+)/`)
+// hello finds a caller's number in its handshake, or in its ticket. A rig starts its nodes in order, so node i is n<i>.
+var hello = regexp.MustCompile(`(?:"sender":"|\r\n)node(\d+)/`)
 
 func (n *network) pump(l *link, from, to net.Conn) {
 	buffer := make([]byte, 64<<10)

@@ -30,13 +30,18 @@ type rig struct {
 	// load is set only in a scenario.
 	load   *history.Recorder
 	client *client.Client
+	// hashTag, if set, is that of all the recorded keys.
+	hashTag string
 	// tls is set if every port is encrypted.
 	tls *tls.Config
 }
 
-func startRig(t *testing.T, options testcluster.Options) *rig {
+func startRig(t *testing.T, options testcluster.Options, changes ...func(*rig)) *rig {
 	t.Helper()
 	r := &rig{t: t, network: newNetwork(t)}
+	for _, change := range changes {
+		change(r)
+	}
 	if setting(t, "TALLOW_TEST_TLS", 0) != 0 {
 		options.Env = append(options.Env, r.encrypt()...)
 	}
@@ -92,14 +97,14 @@ func scenarioAlone(t *testing.T, options testcluster.Options, story func(r *rig)
 	}
 }
 
-func startScenario(t *testing.T, options testcluster.Options, seed uint64) *rig {
+func startScenario(t *testing.T, options testcluster.Options, seed uint64, changes ...func(*rig)) *rig {
 	t.Helper()
 	options.Binary, options.Partitions, options.Env = faultyBinary(t), 8, append([]string{"TALLOW_MEMORY=512MiB"}, options.Env...)
-	r := startRig(t, options)
+	r := startRig(t, options, changes...)
 	r.Gateway = r.AddGateway()
 	r.client = r.newClient()
 	var err error
-	if r.load, err = history.Start(history.Options{Seeds: r.Seeds(), Gateway: r.Gateway.Addr, TLS: r.tls, Seed: seed, Pause: 10 * time.Millisecond}); err != nil {
+	if r.load, err = history.Start(history.Options{Seeds: r.Seeds(), Gateway: r.Gateway.Addr, TLS: r.tls, Seed: seed, HashTag: r.hashTag, Pause: 10 * time.Millisecond}); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(r.load.Stop)

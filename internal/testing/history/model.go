@@ -17,7 +17,12 @@ const ClockTolerance = 1100 * time.Millisecond
 // A group has one key of each type, named by these letters: a string, a hash, a set, a list and a sorted set.
 const keyLetters = "shtlz"
 
-func keyName(group string, letter byte) string { return "{" + group + "}:" + string(letter) }
+func keyName(group string, letter byte) string {
+	if !strings.HasPrefix(group, "{") {
+		group = "{" + group + "}"
+	}
+	return group + ":" + string(letter)
+}
 
 func keyIndex(key string) int { return strings.IndexByte(keyLetters, key[len(key)-1]) }
 

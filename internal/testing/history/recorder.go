@@ -28,6 +28,8 @@ type Options struct {
 	Timeout time.Duration
 	// IDRetention is the cluster's. The default is that of `tallow init`.
 	IDRetention time.Duration
+	// HashTag, if set, puts all keys in one slot, and stands before their names.
+	HashTag string
 	// NoKeptIDs is for a cluster that may be below feature level 6, or have a gateway of release 0.4.
 	NoKeptIDs bool
 }
@@ -63,7 +65,7 @@ type group struct {
 	versions         [len(keyLetters)]string
 }
 
-// Start begins the load. It writes only keys that start with "{history-".
+// Start begins the load. It writes only keys that start with "{history-", or with its HashTag.
 func Start(options Options) (*Recorder, error) {
 	options.Clients = cmp.Or(options.Clients, 16)
 	options.Pause = cmp.Or(options.Pause, 4*time.Millisecond)
@@ -91,6 +93,18 @@ func (r *Recorder) Writes() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.writes
+}
+
+// SortedSets returns the keys of those that the load uses at present.
+func (r *Recorder) SortedSets() (keys []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, g := range r.live {
+		if g != nil {
+			keys = append(keys, keyName(g.name, 'z'))
+		}
+	}
+	return keys
 }
 
 // Stop ends the load, and waits for the attempts in flight.
@@ -133,6 +147,9 @@ func (r *Recorder) next(g generator) (Request, *group) {
 	place := &r.live[g.random.IntN(liveGroups)]
 	if *place == nil || (*place).attempts >= maxAttempts || (*place).doubts >= maxDoubts {
 		*place = &group{name: fmt.Sprintf("history-%d-%d", r.options.Seed, len(r.groups))}
+		if tag := r.options.HashTag; tag != "" {
+			(*place).name = "{" + tag + "}" + (*place).name
+		}
 		r.groups = append(r.groups, *place)
 	}
 	(*place).attempts++

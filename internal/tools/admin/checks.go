@@ -35,6 +35,7 @@ var checks = []func(*Cluster, *control.Findings){
 	checkLevels,
 	checkClocks,
 	checkArchives,
+	checkEdges,
 }
 
 func (c *Cluster) findings() control.Findings {

@@ -40,6 +40,7 @@ type Status struct {
 	Nodes       []NodeStatus `json:"nodes"`
 	Hottest     []KeyStatus  `json:"hottest_keys"`
 	Largest     []KeyStatus  `json:"largest_keys"`
+	HotSlots    []HotStatus  `json:"hot_slots"`
 	// Archives are as their commands last told the nodes.
 	Archives []control.ArchiveReport `json:"archives"`
 }
@@ -99,7 +100,7 @@ func (c *Cluster) levelInForce() clustermap.Level {
 func (c *Cluster) Status() *Status {
 	s := &Status{
 		Findings: c.findings(), Trouble: c.View.Halted, MapVersion: c.Version, Level: c.levelInForce(),
-		Controllers: c.Seats, Partitions: len(c.Partitions), Margin: c.margin(), ZoneStatus: c.zoneStatus(), Archives: c.archives(),
+		Controllers: c.Seats, Partitions: len(c.Partitions), Margin: c.margin(), ZoneStatus: c.zoneStatus(), Archives: c.archives(), HotSlots: c.HotSlots(),
 	}
 	if len(c.Partitions) == 0 {
 		s.Trouble = cmp.Or(s.Trouble, ErrNotCreated.Error())

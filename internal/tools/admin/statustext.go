@@ -35,6 +35,9 @@ func (s *Status) WriteText(out io.Writer, everything bool) error {
 	for _, archive := range s.Archives {
 		fmt.Fprintf(w, "archive:     %s\n", archiveSummary(archive))
 	}
+	for _, hot := range s.HotSlots {
+		fmt.Fprintf(w, "hot key:     %s\n", hot.Summary())
+	}
 	if s.Backlog.Partitions > 0 {
 		fmt.Fprintf(w, "to move:     %s, with %s to copy\n", partitionCount(s.Backlog.Partitions), size(s.Backlog.Bytes))
 	}

@@ -26,6 +26,7 @@ type Frame struct {
 	Gateways []Gateway          `json:"gateways"`
 	Commands []Command          `json:"commands"`
 	HotKeys  []admin.KeyStatus  `json:"hottest_keys"`
+	Edges    []Edge             `json:"edges"`
 	Slow     []Slow             `json:"slow_commands"`
 	Moves    []admin.MoveStatus `json:"moves"`
 	Backlog  admin.Backlog      `json:"backlog"`
@@ -57,6 +58,12 @@ type Node struct {
 type Gateway struct {
 	Name string `json:"name"`
 	Rates
+}
+
+// An Edge has the requests of one hot key's slot.
+type Edge struct {
+	Key string `json:"key"`
+	admin.EdgeStatus
 }
 
 // A Command has its mean times in seconds.
@@ -99,6 +106,12 @@ func newFrame(before, now *sample) *Frame {
 	slices.SortStableFunc(f.Moves, func(a, b admin.MoveStatus) int { return cmp.Compare(b.BytesLeft, a.BytesLeft) })
 	f.Rates, f.Commands, f.Slow = ratesOf(total, seconds), commandsOf(total, seconds), slowest(now)
 	f.Gateways = gatewaysOf(now)
+	for _, hot := range now.status.HotSlots {
+		for _, edge := range hot.Edges {
+			f.Edges = append(f.Edges, Edge{hot.Name(), edge})
+		}
+	}
+	slices.SortStableFunc(f.Edges, func(a, b Edge) int { return cmp.Compare(b.OpsPerSecond, a.OpsPerSecond) })
 	return f
 }
 

@@ -48,6 +48,9 @@ func (f *Frame) text(rows int) string {
 	table(&out, "HOT KEY\tOPS/S\tNODE", f.HotKeys, rows, func(k admin.KeyStatus) []string {
 		return []string{word(k.Key), humanize.Comma(k.Amount), word(k.Node)}
 	})
+	table(&out, "EDGE\tSTATE\tOF KEY\tOPS/S\tPULLS FROM", f.Edges, rows, func(e Edge) []string {
+		return []string{word(e.Node), e.State, word(e.Key), humanize.Comma(e.OpsPerSecond), word(e.Source)}
+	})
 	table(&out, "SLOW AT\tTOOK\tNODE\tUSER\tCLIENT\tCOMMAND", f.Slow, rows, func(s Slow) []string {
 		client := word(s.Client)
 		if s.Name != "" {

@@ -1,0 +1,127 @@
+package server
+
+import (
+	"slices"
+
+	"lanternfall.example/tallow/internal/front/calls"
+	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
+)
+
+// A node that is an edge of a hot slot hands that slot's commands to a gateway's handler, in place of its core.
+// It does so for the slot's whole partition, since the order of a connection's commands is kept by partition.
+//
+// Tallow's own client is never sent to an edge, and is served as by one only on a connection on which it has asked for
+// that. Edges and gateways use that client, and don't ask. So what one of them relays is never relayed again, or sent back.
+
+// An EdgeHandler is a gateway's handler of one of the node's connections.
+type EdgeHandler interface {
+	conn.Handler
+	calls.Forwarder
+}
+
+// A relaying is a connection's use of the node as an edge.
+type relaying struct {
+	EdgeHandler
+	// partitions are those whose commands it relays, unless it relays all.
+	partitions []clustermap.PartitionID
+	all        bool
+	// refusals is the relayed calls' own record, since the connection's belongs to the core's goroutine.
+	refusals call.Refusals
+}
+
+func (h *handler) startRelaying() *relaying {
+	if h.relaying == nil {
+		h.relaying = &relaying{EdgeHandler: h.server.backend.OpenEdge(h.conn)}
+	}
+	return h.relaying
+}
+
+// becomeEdge answers TALLOW EDGE.
+func (h *handler) becomeEdge(op *conn.Call) {
+	switch {
+	case h.server.partitionCount() == 0:
+		op.Refuse(errNoMap)
+	case h.server.currentMap().Level < clustermap.Level6:
+		op.Refuse("ERR edges need feature level 6")
+	case h.conn.HasWritten():
+		op.Refuse("ERR TALLOW EDGE must come before a connection's first write")
+	default:
+		h.startRelaying().all = true
+		op.Answer(resp.AppendOK(op.Reply.Body))
+	}
+}
+
+// mayRelay spares a cluster without hot slots all else in this file.
+func (h *handler) mayRelay() bool { return h.relaying != nil || h.server.hot.Load() != nil }
+
+// pathOf says whether the connection relays the commands to a key, and whether the map wants it to.
+func (h *handler) pathOf(key []byte) (partition clustermap.PartitionID, relays, should bool) {
+	r := h.relaying
+	if all := r != nil && r.all; all || h.conn.Tagged() {
+		return 0, all, all
+	}
+	partition = clustermap.SlotOf(key).Partition(h.server.partitionCount())
+	return partition, r != nil && slices.Contains(r.partitions, partition), h.server.hot.Load().relays(partition)
+}
+
+// relays reports whether the command being dispatched is to be relayed. A connection changes its path only while it has nothing under way.
+func (h *handler) relays(key []byte) bool {
+	partition, relays, should := h.pathOf(key)
+	if relays == should || h.conn.Pipeline().UnderWay() > 0 {
+		return relays
+	}
+	if r := h.startRelaying(); should {
+		r.partitions = append(r.partitions, partition)
+	} else {
+		r.partitions = slices.DeleteFunc(r.partitions, func(other clustermap.PartitionID) bool { return other == partition })
+	}
+	return should
+}
+
+// MustWait is true only at an edge, since the core keeps each partition's order.
+func (h *handler) MustWait(parsed *command.Command) bool {
+	if !h.mayRelay() {
+		return false
+	}
+	key, hasKey := parsed.Key, parsed.HasKey
+	if transaction := &h.conn.Session().Transaction; transaction.Open() {
+		key, hasKey = transaction.Key()
+		hasKey = hasKey && parsed.Spec.Is(command.RunsBlock)
+	}
+	if !hasKey {
+		return false
+	}
+	_, relays, should := h.pathOf(key)
+	return relays != should || relays && h.relaying.MustWait(parsed)
+}
+
+// relay returns the handler that is to start a call.
+func (h *handler) relay(op *conn.Call) EdgeHandler {
+	op.Refusals = &h.relaying.refusals
+	return h.relaying.EdgeHandler
+}
+
+func (h *handler) hasRelayed(op *conn.Call) bool {
+	return h.relaying != nil && op.Refusals == &h.relaying.refusals
+}
+
+// Expire implements calls.Forwarder. The core finds out by itself.
+func (h *handler) Expire(op *conn.Call) bool { return !h.hasRelayed(op) || h.relaying.Expire(op) }
+
+// Cancel implements calls.Forwarder.
+func (h *handler) Cancel(op *conn.Call) {
+	if h.hasRelayed(op) {
+		h.relaying.Cancel(op)
+	}
+}
+
+// Urge implements calls.Forwarder.
+func (h *handler) Urge(op *conn.Call) {
+	if h.hasRelayed(op) {
+		h.relaying.Urge(op)
+	}
+}

@@ -1,0 +1,39 @@
+package users
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/acl"
+)
+
+// An edge checks its clients itself, as a gateway does, and must reach the other nodes' client ports whatever
+// has become of the users. So it asks for a ticket at the peer port, which the cluster's secret guards.
+
+// TicketUser is the name under which a ticket is given as the password.
+const TicketUser = "(edge)"
+
+const ticketLife = 10 * time.Second
+
+// ticketHolder may do anything, and is in no table.
+var ticketHolder, _ = acl.Superuser(TicketUser)
+
+// NewTicket returns a password that is good for one login. It begins with the name of its holder.
+func (d *Directory) NewTicket(holder string) string {
+	ticket := holder + ":" + rand.Text()
+	digest := sha256.Sum256([]byte(ticket)) // so that the time of a look-up says nothing of it
+	d.tickets.Store(digest, true)
+	time.AfterFunc(ticketLife, func() { d.tickets.Delete(digest) })
+	return ticket
+}
+
+// Redeem uses up a ticket, and returns the user as whom it logs in. It returns nil for any other login.
+func (d *Directory) Redeem(name string, password []byte) *acl.User {
+	if name == TicketUser {
+		if _, isGood := d.tickets.LoadAndDelete(sha256.Sum256(password)); isGood {
+			return ticketHolder
+		}
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/gateway"
+	"lanternfall.example/tallow/internal/front/server"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
+)
+
+const (
+	// edgeReviewInterval is how often an edge tries its slots' primaries, and looks at its copies.
+	edgeReviewInterval = 100 * time.Millisecond
+	// cutOffAfter is how long a primary that the map calls active may go unreached. It outlasts the start of a failover.
+	cutOffAfter = 2 * time.Second
+)
+
+// An edge is the node's work for the hot slots that list it: a gateway of its own, and what it tells the controllers of that.
+type edge struct {
+	node    *Node
+	gateway *gateway.Edge
+	reports atomic.Pointer[[]control.EdgeReport]
+	hasMap  chan struct{}
+	// inUse says that the gateway has routes, and is told of each map.
+	inUse atomic.Bool
+	// duties belongs to review.
+	duties map[clustermap.Slot]*edgeDuty
+}
+
+// An edgeDuty is one slot of which the node is an edge.
+type edgeDuty struct {
+	epoch clustermap.Epoch
+	// owedSince is when the primary of that epoch last answered, or was first known.
+	owedSince time.Time
+	// probe brings the outcome of the one that is under way, if any.
+	probe                chan bool
+	hasReached, isCutOff bool
+}
+
+func (n *Node) newEdge() (*edge, error) {
+	g, err := gateway.NewEdge(gateway.EdgeConfig{Server: n.server.Server, Scripts: &n.librarian.Library, Address: n.config.ClientAddr, Dial: n.dialAsEdge})
+	e := &edge{node: n, gateway: g, hasMap: make(chan struct{}, 1), duties: map[clustermap.Slot]*edgeDuty{}}
+	e.reports.Store(new([]control.EdgeReport))
+	return e, err
+}
+
+// OpenEdge implements server.Backend.
+func (n *Node) OpenEdge(c *conn.Conn) server.EdgeHandler {
+	n.edge.use()
+	return n.edge.gateway.Open(c)
+}
+
+// use returns once the gateway has routes.
+func (e *edge) use() {
+	if !e.inUse.Load() {
+		e.noteMap()
+		e.inUse.Store(true)
+		raise(e.hasMap) // one may have come in between
+	}
+}
+
+func (e *edge) noteMap() {
+	if err := e.gateway.NoteMap(e.node.Map(), e.node.self.Node); err != nil {
+		e.node.logger.Warn("the edge cannot use the map", "error", err)
+	}
+}
+
+// run takes no time while the node is no edge.
+func (e *edge) run(ctx context.Context) {
+	defer e.gateway.Close()
+	for {
+		var due <-chan time.Time
+		if e.review(ctx); len(e.duties) > 0 {
+			due = time.After(edgeReviewInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-due:
+		case <-e.hasMap:
+			if e.inUse.Load() {
+				e.noteMap()
+			}
+		}
+	}
+}
+
+// review follows the map, and finds out what the node has to report.
+func (e *edge) review(ctx context.Context) {
+	layout, duties := e.node.Map(), map[clustermap.Slot]*edgeDuty{}
+	var reports []control.EdgeReport
+	var cutOff []clustermap.Slot
+	for _, hot := range layout.Hot {
+		if _, isListed := hot.Edge(e.node.self.Node); !isListed {
+			continue
+		}
+		e.use()
+		duty := e.duties[hot.Slot]
+		if duty == nil {
+			duty = new(edgeDuty)
+		}
+		duties[hot.Slot] = duty
+		partition := layout.PartitionOf(hot.Slot)
+		duty.watch(partition, func() bool {
+			ctx, cancel := context.WithTimeout(ctx, cutOffAfter)
+			defer cancel()
+			return e.gateway.Reaches(ctx, layout.Node(partition.Primary().Node).ClientAddr)
+		})
+		if duty.isCutOff {
+			cutOff = append(cutOff, hot.Slot)
+		}
+		if duty.hasReached || duty.isCutOff {
+			reports = append(reports, control.EdgeReport{Slot: hot.Slot, AsOf: layout.Version, CutOff: duty.isCutOff})
+		}
+	}
+	e.duties = duties
+	e.node.server.NoteCutOff(cutOff)
+	e.reports.Store(&reports)
+}
+
+// watch keeps one probe under way. A failover is no fault of the edge's, so its time does not count.
+func (d *edgeDuty) watch(partition *clustermap.Partition, reaches func() bool) {
+	if partition.Epoch != d.epoch || partition.Phase != clustermap.Active {
+		d.epoch, d.owedSince, d.probe = partition.Epoch, time.Now(), nil
+	}
+	select {
+	case hasReached := <-d.probe:
+		if d.probe = nil; hasReached {
+			d.owedSince, d.hasReached, d.isCutOff = time.Now(), true, false
+		}
+	default:
+	}
+	d.isCutOff = d.isCutOff || time.Since(d.owedSince) >= cutOffAfter
+	if d.probe == nil && partition.Phase == clustermap.Active {
+		outcome := make(chan bool, 1)
+		d.probe = outcome
+		go func() { outcome <- reaches() }()
+	}
+}

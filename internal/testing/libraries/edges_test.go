@@ -1,0 +1,344 @@
+package libraries
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/repl/peer"
+	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/tools/admin"
+)
+
+const hotKey = "{event}board"
+
+// openEdges waits until the hot key has all its edges, and they are open.
+func openEdges(t *testing.T, cluster *testcluster.Cluster) (edges []*testcluster.Process) {
+	t.Helper()
+	testcluster.Eventually(t, func() error {
+		var status admin.Status
+		if _, err := cluster.Status(&status); err != nil || len(status.HotSlots) != 1 {
+			return fmt.Errorf("the hot slots are %v: %w", status.HotSlots, err)
+		}
+		edges = nil
+		for _, edge := range status.HotSlots[0].Edges {
+			if edge.State == "open" && cluster.Node(edge.Node).Running() {
+				edges = append(edges, cluster.Node(edge.Node))
+			}
+		}
+		if len(edges) != status.HotSlots[0].Wanted {
+			return errors.New(status.HotSlots[0].Summary())
+		}
+		return nil
+	})
+	return edges
+}
+
+// The edges reach the primary by tickets, so neither TLS nor the loss of the default user may keep them out.
+func TestEverythingOnAHotSlotWorksAtAnEdge(t *testing.T) {
+	t.Parallel()
+	certificate := testcluster.NewCertificate(t)
+	authority, err := peer.LoadAuthority(certificate.CA)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4, Env: []string{"TALLOW_TLS_CERT=" + certificate.Cert, "TALLOW_TLS_KEY=" + certificate.Key}})
+	logIn := func(node *testcluster.Process, user string, protocol int) *redis.Client {
+		options := &redis.Options{Addr: node.Addr, Protocol: protocol, PoolSize: 1, MaxRetries: -1, ReadTimeout: testcluster.Patience, TLSConfig: &tls.Config{RootCAs: authority}}
+		if user != "" {
+			options.Username, options.Password = user, "secret"
+		}
+		c := redis.NewClient(options)
+		t.Cleanup(func() { _ = c.Close() })
+		return c
+	}
+	first := logIn(cluster.Nodes[0], "", 2)
+	expect(t, first, "OK", "ACL", "SETUSER", "owner", "on", ">secret", "~*", "&*", "+@all")
+	expect(t, first, "OK", "ACL", "SETUSER", "reader", "on", ">secret", "%R~{event}*", "+@all")
+	expect(t, logIn(cluster.Nodes[0], "owner", 2), "OK", "ACL", "SETUSER", "default", "off")
+	cluster.MustRun("hot", hotKey, "--edges", "1")
+	edge := openEdges(t, cluster)[0]
+	c, ctx := logIn(edge, "owner", 2), t.Context()
+
+	expect(t, c, "5", "ONCE", client.NewRequestID(time.Now(), "a"), "ZINCRBY", hotKey, 5, "ann")
+	expect(t, c, "[[ann 5]]", "EVAL", "return {redis.call('ZRANGE', KEYS[1], 0, -1, 'WITHSCORES')}", 1, hotKey)
+	expect(t, logIn(edge, "owner", 3), "[[ann 5]]", "ZRANGE", hotKey, 0, -1, "WITHSCORES")
+	expect(t, c, "OK", "MSET", "{event}a", 1, "{event}b", 2)
+	expect(t, c, "CROSSSLOT", "MGET", "{event}a", "other")
+	expect(t, logIn(edge, "(edge)", 2), "WRONGPASS", "PING")
+
+	const script = "return redis.call('INCR', KEYS[1])"
+	digest := redis.NewScript(script).Hash()
+	expect(t, c, digest, "SCRIPT", "LOAD", script)
+	expect(t, c, "2", "EVALSHA", digest, 1, "{event}a")
+	expect(t, c, "lib", "FUNCTION", "LOAD", "#!lua name=lib\nredis.register_function('bump', function(keys) return redis.call('INCR', keys[1]) end)")
+	expect(t, c, "3", "FCALL", "bump", 1, "{event}a")
+	expect(t, c, "3", "EVAL", "return redis.call('GET', '{event}a')", 0)
+
+	other := logIn(edge, "owner", 2)
+	for _, spoiled := range []bool{true, false} {
+		testcluster.Eventually(t, func() error {
+			expect(t, c, "OK", "SET", "{event}b", 10)
+			var results []redis.Cmder
+			err := c.Watch(ctx, func(tx *redis.Tx) (err error) {
+				if spoiled {
+					expect(t, other, "OK", "SET", "{event}b", 20)
+				}
+				results, err = tx.TxPipelined(ctx, func(p redis.Pipeliner) error {
+					return errors.Join(p.EvalSha(ctx, digest, []string{"{event}b"}).Err(), p.FCall(ctx, "bump", []string{"{event}b"}).Err())
+				})
+				return err
+			}, "{event}b")
+			if isConflict := errors.Is(err, redis.TxFailedErr); err != nil && !isConflict {
+				return err
+			} else if isConflict != spoiled || !spoiled && results[1].(*redis.Cmd).Val() != int64(12) {
+				t.Fatalf("a block that is spoiled (%t) gave %v, %v", spoiled, results, err)
+			}
+			return nil
+		})
+	}
+
+	var waiting sync.WaitGroup
+	waiting.Go(func() { expect(t, other, "[{event}jobs job]", "BLPOP", "{event}jobs", 0) })
+	testcluster.Eventually(t, func() error {
+		if info := c.Info(ctx, "clients").Val(); !strings.Contains(info, "blocked_clients:1") {
+			return errors.New(info)
+		}
+		return nil
+	})
+	expect(t, c, "2", "RPUSH", "{event}jobs", "job", "next")
+	waiting.Wait()
+	expect(t, c, "next", "LPOP", "{event}jobs")
+
+	subscription := other.SSubscribe(ctx, "{event}news")
+	defer subscription.Close()
+	if _, err := subscription.Receive(ctx); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, c, "1", "SPUBLISH", "{event}news", "hello")
+	if message, err := subscription.ReceiveMessage(ctx); err != nil || message.Payload != "hello" {
+		t.Errorf("the subscriber got %v, %v", message, err)
+	}
+
+	reader := logIn(edge, "reader", 2)
+	expect(t, reader, "0", "ZRANK", hotKey, "ann")
+	expect(t, reader, "NOPERM", "ZINCRBY", hotKey, 1, "ann")
+	if err := reader.EvalSha(ctx, digest, []string{"{event}a"}).Err(); err == nil {
+		t.Error("a reader has written through a script")
+	}
+
+	// A long reply comes from the primary in pieces. The Go client's own connection to the edge carries it whole.
+	own, err := client.Dial(ctx, client.Options{Seeds: cluster.Seeds(), User: "owner", Password: "secret", TLS: &tls.Config{RootCAs: authority}, Timeout: testcluster.Patience})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer own.Close()
+	const elements = 3000
+	for range elements / 100 {
+		if _, err := own.Do(ctx, "RPUSH", "{event}long", slices.Repeat([]string{strings.Repeat("x", 1000)}, 100)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	testcluster.Eventually(t, func() error {
+		before := callsAt(t, c, "lrange")
+		if reply, err := own.Do(ctx, "LRANGE", "{event}long", 0, -1); err != nil || reply.Len() != elements {
+			t.Fatalf("the Go client got %d elements: %v", reply.Len(), err)
+		}
+		if callsAt(t, c, "lrange") == before {
+			return errors.New("the Go client does not use the edge")
+		}
+		all, err := c.LRange(ctx, "{event}long", 0, -1).Result()
+		if err == nil && len(all) != elements {
+			t.Fatalf("go-redis got %d elements", len(all))
+		}
+		return err
+	})
+
+	cluster.MustRun("hot", hotKey, "--edges", "0")
+	if cluster.Primary(hotKey) != edge {
+		expect(t, c, "MOVED", "ZCARD", hotKey)
+	}
+}
+
+func callsAt(t *testing.T, node *redis.Client, name string) (calls int) {
+	t.Helper()
+	_, line, _ := strings.Cut(node.Info(t.Context(), "commandstats").Val(), "cmdstat_"+name+":")
+	_, _ = fmt.Sscanf(line, "calls=%d", &calls) // it stays zero for a command that was never sent
+	return calls
+}
+
+// masterOf returns the address that a connection is shown for the hot slot, and checks that the three ways to ask agree.
+func masterOf(ctx context.Context, conn *redis.Conn) (address string, err error) {
+	slot := int(clustermap.SlotOf(hotKey))
+	ranges, err := conn.ClusterSlots(ctx).Result() //nolint:staticcheck // Most clients still ask this way.
+	shards, shardsErr := conn.ClusterShards(ctx).Result()
+	nodes, nodesErr := conn.ClusterNodes(ctx).Result()
+	if err = errors.Join(err, shardsErr, nodesErr); err != nil {
+		return "", err
+	}
+	address = ranges[slices.IndexFunc(ranges, func(r redis.ClusterSlot) bool { return r.End >= slot })].Nodes[0].Addr
+	for _, shard := range shards {
+		has := slices.ContainsFunc(shard.Slots, func(r redis.SlotRange) bool { return int(r.Start) <= slot && slot <= int(r.End) })
+		if has && fmt.Sprint(shard.Nodes[0].IP, ":", shard.Nodes[0].Port) != address {
+			return "", fmt.Errorf("CLUSTER SLOTS names %s, and CLUSTER SHARDS %v", address, shard.Nodes[0])
+		}
+	}
+	for line := range strings.Lines(nodes) {
+		if slices.Contains(strings.Fields(line), fmt.Sprint(slot, "-", slot)) && !strings.Contains(line, address+"@") {
+			return "", fmt.Errorf("CLUSTER SLOTS names %s, and CLUSTER NODES %s", address, line)
+		}
+	}
+	return address, nil
+}
+
+func TestClientsAreSpreadEvenlyAndKeepTheirEdges(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4})
+	if _, err := cluster.Run("hot", hotKey, "--edges", "4"); err == nil || !strings.Contains(err.Error(), "start more nodes") {
+		t.Errorf("more edges than nodes gave %v", err)
+	}
+	cluster.MustRun("hot", hotKey, "--edges", "1")
+	early := plain(t, openEdges(t, cluster)[0]).Conn()
+	testcluster.Eventually(t, func() error { return early.ZCard(t.Context(), hotKey).Err() })
+	cluster.MustRun("hot", hotKey, "--edges", "3")
+	if err := early.ZCard(t.Context(), hotKey).Err(); !redis.HasErrorPrefix(err, "MOVED") {
+		t.Errorf("a client of the only edge got %v when more had opened", err)
+	}
+	// A starved node may lose its place meanwhile, so the count is made again until one meets no change.
+	testcluster.Eventually(t, func() error {
+		const each = 4
+		want, got := map[string]int{}, map[string]int{}
+		for _, edge := range openEdges(t, cluster) {
+			want[edge.Addr] = each
+		}
+		primary := plain(t, cluster.Primary(hotKey))
+		for range 3 * each {
+			conn := primary.Conn()
+			address, err := masterOf(t.Context(), conn)
+			if moved := conn.ZCard(t.Context(), hotKey).Err(); err != nil || moved == nil || !strings.HasSuffix(moved.Error(), " "+address) {
+				return fmt.Errorf("a connection is shown %s (%w), and its command gets %w", address, err, moved)
+			}
+			got[address]++
+		}
+		if !maps.Equal(got, want) {
+			return fmt.Errorf("the edges have got %v clients", got)
+		}
+		return nil
+	})
+	if top := cluster.MustRun("top", "--count", "1"); !strings.Contains(string(top), "PULLS FROM") {
+		t.Errorf("top shows no edges:\n%s", top)
+	}
+}
+
+// goRedisScorer does what the programs edges.py and edges.mjs do.
+func goRedisScorer(t *testing.T, cluster *testcluster.Cluster) carrier {
+	c, arrived := redis.NewClusterClient(&redis.ClusterOptions{Addrs: cluster.Seeds()}), make(chan string, 1)
+	t.Cleanup(func() { _ = c.Close() })
+	return carrier{arrived: arrived, send: func(name string) {
+		testcluster.Eventually(t, func() error {
+			found, mu := map[string]bool{}, sync.Mutex{}
+			if name != "walk" {
+				return errors.Join(c.ZAdd(t.Context(), hotKey, redis.Z{Member: name, Score: 1}).Err(), c.ZScore(t.Context(), hotKey, name).Err())
+			}
+			err := c.ForEachMaster(t.Context(), func(ctx context.Context, node *redis.Client) error {
+				keys := node.Scan(ctx, 0, "", 1000).Iterator()
+				for key := range keys.Vals(ctx) {
+					mu.Lock()
+					found[key] = true
+					mu.Unlock()
+				}
+				return keys.Err()
+			})
+			count, countErr := c.DBSize(t.Context()).Result()
+			if countErr == nil && err == nil && int(count) != len(found) {
+				t.Errorf("DBSIZE counts %d keys, and SCAN %d", count, len(found))
+			}
+			if err == nil {
+				name = fmt.Sprint(len(found))
+			}
+			return err
+		})
+		arrived <- name
+	}}
+}
+
+func TestStockLibrariesThroughTheDeathOfTheirEdge(t *testing.T) {
+	t.Parallel()
+	// Each node leads one partition at most, so the primary is left with no other, and some edge has none.
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 5, Partitions: 2})
+	own := dial(t, cluster)
+	for i := range walkedKeys - 1 {
+		if _, err := own.Do(t.Context(), "SET", fmt.Sprint([]string{"key", "{event}"}[i%2], i), i); err != nil {
+			t.Fatal(err)
+		}
+	}
+	host, port, _ := net.SplitHostPort(cluster.Primary(hotKey).Addr)
+	libraries := map[string]carrier{
+		"go-redis":   goRedisScorer(t, cluster),
+		"redis-py":   startProgram(t, []string{"python3", "-c", "import redis"}, "edges.py", host, port),
+		"ioredis":    startProgram(t, hasNodeLibraries, "edges.mjs", "ioredis", host, port),
+		"node-redis": startProgram(t, hasNodeLibraries, "edges.mjs", "node-redis", host, port),
+	}
+	tell := func(library, line, want string) {
+		t.Helper()
+		libraries[library].send(line)
+		select {
+		case got := <-libraries[library].arrived:
+			if got != want {
+				t.Fatalf("%s answers %q with %q, want %q", library, line, got, want)
+			}
+		case <-time.After(testcluster.Patience):
+			t.Fatalf("%s does not answer %q", library, line)
+		}
+	}
+	members := 0
+	scoreAtEdges := func(edges ...*testcluster.Process) {
+		t.Helper()
+		for library := range libraries {
+			testcluster.Eventually(t, func() error {
+				count := func() (calls int) {
+					for _, edge := range edges {
+						calls += callsAt(t, plain(t, edge), "zadd")
+					}
+					return calls
+				}
+				before := count()
+				members++
+				if tell(library, fmt.Sprint("m", members), fmt.Sprint("m", members)); len(edges) > 0 && count() == before {
+					return fmt.Errorf("%s does not use an edge", library)
+				}
+				return nil
+			})
+			tell(library, "walk", fmt.Sprint(walkedKeys))
+		}
+	}
+	scoreAtEdges()
+	cluster.MustRun("hot", hotKey, "--edges", "1")
+	edge := openEdges(t, cluster)[0]
+	scoreAtEdges(edge)
+	cluster.MustRun("hot", hotKey, "--edges", "2")
+	edges := openEdges(t, cluster)
+	scoreAtEdges(edges...)
+	for _, edge := range edges {
+		edge.Kill()
+	}
+	for library := range libraries {
+		members++
+		tell(library, fmt.Sprint("m", members), fmt.Sprint("m", members))
+	}
+	if count, err := own.Do(t.Context(), "ZCARD", hotKey); err != nil || count.String() != fmt.Sprint(":", members) {
+		t.Errorf("the board has %v members (error: %v), want %d", count, err, members)
+	}
+}
