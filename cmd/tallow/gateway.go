@@ -3,10 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -14,6 +16,7 @@ import (
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/gateway"
+	"lanternfall.example/tallow/internal/front/keeper"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/sys/memory"
 	"lanternfall.example/tallow/internal/sys/openfiles"
@@ -27,6 +30,9 @@ type gatewayCommand struct {
 	PlainWriteTimeout time.Duration `placeholder:"DURATION" help:"How long a pipeline with a write without a request ID may make no progress. Keep it below the clients' own timeout (default: --request-timeout if that is set, or 1.5s)."`
 	MaxConnections    uint32        `default:"20000" help:"Clients served at once. Lowered to fit the limit on open files."`
 	Buffers           byteSize      `placeholder:"SIZE" help:"Memory for all clients' requests and replies (default: 1GiB, or less on a small machine or in a small container)."`
+	Memory            *byteSize     `placeholder:"SIZE" help:"Room for exact copies of hot sorted sets, which answer their reads here. 0 keeps none (default: 4GiB, or what a small machine or container has left)."`
+	Copy              []verbatim    `placeholder:"KEY" sep:"none" help:"Copy this sorted set from the start, however few reads it has. May be repeated."`
+	CopySource        string        `placeholder:"HOST:PORT" help:"Another gateway, whose copies keep this one's up to date in place of the primary."`
 	AwaitUpgrade      bool          `help:"Listen only once every controller and node runs this release or a later one."`
 
 	loginFlags
@@ -36,7 +42,7 @@ type gatewayCommand struct {
 }
 
 func (gatewayCommand) Help() string {
-	return `The gateway keeps no data, so run as many as you like. It admits the cluster's users, and logs in at the nodes
+	return `The gateway keeps no data of its own, so run as many as you like. It admits the cluster's users, and logs in at the nodes
 as --user, who should have all permissions.
 
 Examples:
@@ -46,6 +52,9 @@ Examples:
 }
 
 func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if _, _, err := net.SplitHostPort(c.CopySource); c.CopySource != "" && err != nil {
+		return fmt.Errorf("--copy-source must be host:port: %w", err)
+	}
 	serverTLS, _, err := c.serverConfig("", "")
 	if err != nil {
 		return err
@@ -85,11 +94,18 @@ func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	memoryLimit := memory.Limit()
 	buffers := gatewayBuffers(c.Buffers, memoryLimit, logger)
 	connections := min(cmp.Or(int(c.MaxConnections), files.Clients), files.Clients)
-	go governGatewayHeap(ctx, buffers, min(usableMemory(memoryLimit), debug.SetMemoryLimit(-1))) // -1 only reads GOMEMLIMIT
+	copyRoom, copyBytes := gatewayCopyRoom(c.Memory, buffers, memoryLimit, logger), new(atomic.Int64)
+	var copyKeys []string
+	for _, key := range c.Copy {
+		copyKeys = append(copyKeys, string(key))
+	}
+	go gatherHugePages(ctx, copyBytes, logger)
+	go governGatewayHeap(ctx, buffers, copyBytes, min(usableMemory(memoryLimit), debug.SetMemoryLimit(-1))) // -1 only reads GOMEMLIMIT
 	logger.Info("gateway is listening", "address", listener.Addr().String(), "tls", serverTLS != nil)
 	return gateway.Serve(ctx, listener, gateway.Config{
 		Name: net.JoinHostPort(spellHost(hostname), port), HTTP: httpListener, HTTPConnections: files.HTTP,
 		Cluster: cluster,
+		Copies:  keeper.Config{Memory: func() int64 { return copyRoom }, InUse: copyBytes, Source: c.CopySource}, CopyKeys: copyKeys,
 		Sockets: files.Clients + files.Links,
 		Clients: conn.Config{
 			Password:          string(c.Password),

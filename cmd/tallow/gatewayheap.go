@@ -2,10 +2,14 @@ package main
 
 import (
 	"context"
+	"log/slog"
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"lanternfall.example/tallow/internal/sys/hugepages"
 )
 
 // gatewayHeap returns the collector's limit. Left alone, it lets the heap grow to twice what full buffers hold.
@@ -25,8 +29,20 @@ func gatewayGCPercent(live int64) int {
 	return 100 * int(1+extraGarbage/max(live, leastLive))
 }
 
-// governGatewayHeap fits the collector to the buffers and the live heap, with a limit of no more than most, until ctx ends.
-func governGatewayHeap(ctx context.Context, buffers, most int64) {
+// gatherHugePages begins once a gateway has a large copy, whose work is mostly cache misses, as a node's is.
+func gatherHugePages(ctx context.Context, copies *atomic.Int64, logger *slog.Logger) {
+	const largeBytes = 64 << 20
+	for ctx.Err() == nil && copies.Load() < largeBytes {
+		time.Sleep(100 * time.Millisecond)
+	}
+	go hugepages.KeepAhead(ctx)
+	if err := hugepages.Gather(ctx); err != nil {
+		logger.Info("running without huge pages", "error", err)
+	}
+}
+
+// governGatewayHeap fits the collector to the buffers, the copies and the live heap, with a limit of no more than most, until ctx ends.
+func governGatewayHeap(ctx context.Context, buffers int64, copies *atomic.Int64, most int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	var limit int64
 	var percent int
@@ -35,7 +51,8 @@ func governGatewayHeap(ctx context.Context, buffers, most int64) {
 		metrics.Read(samples)
 		live := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
 		recent[check%len(recent)] = live
-		if next := min(gatewayHeap(buffers, slices.Min(recent[:])), most); next != limit {
+		copied := copies.Load() &^ (1<<20 - 1) // in steps, since a change stops the world
+		if next := min(gatewayHeap(buffers, slices.Min(recent[:])-copied)+copied, most); next != limit {
 			limit = next
 			debug.SetMemoryLimit(limit)
 		}

@@ -24,6 +24,19 @@ func gatewayBuffers(asked byteSize, limit int64, logger *slog.Logger) int64 {
 	return fitMemory("--buffers", int64(asked), usualGatewayBuffers, limit, usableMemory(limit)/2, logger)
 }
 
+// gatewayCopyRoom is like nodeMemory. By default copies get what the buffers and their overdraft leave.
+func gatewayCopyRoom(asked *byteSize, buffers, limit int64, logger *slog.Logger) int64 {
+	const usual = 4 << 30
+	left := max(usableMemory(limit)-buffers-buffers/2, 0)
+	switch {
+	case asked == nil:
+		return min(usual, left)
+	case *asked == 0:
+		return 0
+	}
+	return fitMemory("--memory", int64(*asked), usual, limit, left, logger)
+}
+
 func fitMemory(flag string, asked, usual, limit, fitting int64, logger *slog.Logger) int64 {
 	switch {
 	case asked == 0:

@@ -42,7 +42,7 @@ type readSplit struct {
 }
 
 func (r *request) suitsBackup() bool {
-	return r.access == readsKey && r.commands == 1 && !r.bulk
+	return r.access == readsKey && r.commands == 1 && !r.bulk && !r.feedsCopy
 }
 
 // draw reports whether a request is to go to the backup.

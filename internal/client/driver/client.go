@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -163,6 +164,22 @@ func (c *Client) Primary(key string) string {
 		return ""
 	}
 	return c.router.primary(c.router.routes.partition(clustermap.SlotOf(key)))
+}
+
+// Replicas returns the addresses of a key's primary and then of its backups, as far as the client knows them.
+func (c *Client) Replicas(key string) []string {
+	c.mu.Lock()
+	defer c.unlock()
+	if c.router.routes == nil {
+		return nil
+	}
+	partition := c.router.routes.partition(clustermap.SlotOf(key))
+	primary, replicas := c.router.primary(partition), c.router.routes.replicas(partition)
+	others := slices.DeleteFunc(replicas[:], func(address string) bool { return address == "" || address == primary })
+	if primary == "" {
+		return others
+	}
+	return append([]string{primary}, others...)
 }
 
 // Nodes returns how many nodes the client knows of, which is none before it has routes.

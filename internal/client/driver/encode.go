@@ -183,6 +183,7 @@ func (r *request) note(c *command.Command) {
 		r.access = max(r.access, readsKey)
 	}
 	r.keys += c.KeyCount()
+	r.feedsCopy = c.Spec.Is(command.FeedsCopies)
 	r.taking.Add(c)
 	r.staging.Add(c)
 	r.lengthy = r.lengthy || c.MayStream() || r.taking.Takes

@@ -50,6 +50,15 @@ func (d denials) most(addresses []string) bool {
 // clusterCommand asks for the routes after a version that none reaches. The reply then only names the node's cluster.
 var clusterCommand = []string{"TALLOW", "ROUTES", strconv.Itoa(math.MaxInt64)}
 
+// Introduce returns a gateway's reply if a command is clusterCommand, so that DialNode can reach the gateway, and check its cluster.
+func (c *Client) Introduce(args [][]byte) (update []byte) {
+	cluster := clustermap.ClusterID(c.identity.cluster.Load())
+	if cluster == 0 || !slices.EqualFunc(args, clusterCommand, func(arg []byte, word string) bool { return string(arg) == word }) {
+		return nil
+	}
+	return clustermap.AppendRoutesCluster(nil, cluster)
+}
+
 // connect opens a connection that is ready for requests.
 func connect(ctx context.Context, options *Options, address string, modes []string) (net.Conn, introduction, error) {
 	options = options.renewed()

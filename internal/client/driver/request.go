@@ -125,6 +125,8 @@ type traits struct {
 	guarded bool
 	// lengthy says that a node may rightly take seconds over it.
 	lengthy bool
+	// feedsCopy keeps it from the backups, since many reads wait for it, and would wait for their applying too.
+	feedsCopy bool
 	// hasIDCarrier marks a block to which the client has added a first command (idcarrier.go).
 	hasIDCarrier bool
 	// bulk says that it goes on the connection for large requests, and weight is what it counts for in that choice (bulk.go).

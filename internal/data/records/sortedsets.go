@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"lanternfall.example/tallow/internal/data/changes"
 	"lanternfall.example/tallow/internal/data/zset"
 )
 
@@ -46,6 +47,7 @@ type residentSet struct {
 	partition      *Partition
 	generation     Generation
 	set            *zset.SortedSet // nil while it loads
+	ring           *changes.Ring   // see rings.go
 	waiting        []func()
 	usedBy         uint64     // the partition's txCount when a Tx last used it
 	queued         *treeBuild // while a quick set waits for its turn
@@ -140,7 +142,7 @@ func (p *Partition) holdSortedSet(g Generation, set *zset.SortedSet) *residentSe
 		r.set, r.place, r.lap = set, memory.sortedSets.recent.PushFront(r), memory.cache.laps
 		r.catchUp()
 	}
-	size := int64(set.Bytes())
+	size := int64(set.Bytes()) + r.ringBytes()
 	memory.sortedSets.bytes += size - r.bytes
 	if size >= warmedSetBytes && r.bytes < warmedSetBytes && !slices.Contains(p.warm.trees, g) {
 		p.warm.trees = append(p.warm.trees, g)

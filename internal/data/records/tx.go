@@ -33,6 +33,7 @@ type Tx struct {
 	requestIDs *idtable.Table
 	// jobs write generations that began in this Tx, and that are on the disk and not in the change set.
 	jobs []*Job
+	feed ringFeed
 }
 
 // BeginRead opens the Tx for reading.
@@ -91,6 +92,7 @@ func (tx *Tx) Open() bool { return tx.partition != nil }
 func (tx *Tx) publish() {
 	p := tx.partition
 	tx.publishing = true
+	tx.feedRings()
 	if tx.Area != p.state.Area {
 		p.forgetDerived()
 		p.store.reclaimer.abandon(&p.state)
@@ -135,6 +137,7 @@ func (tx *Tx) RollBack() {
 	tx.undoInPlace()
 	tx.undo.reset()
 	tx.changes.discard()
+	tx.feed.reset()
 	tx.draft, tx.requestIDs, tx.last = tx.partition.state, nil, lastChange{}
 }
 

@@ -113,6 +113,9 @@ func (k *Key) save(last bool) {
 			k.records.NoteWritten(k.generation)
 		}
 	}
+	if k.kind == TypeSortedSet && k.spread() {
+		k.noteSavedSet()
+	}
 	k.saveBigListing()
 	k.saveRecord(last)
 	k.stored.account(k.records.State, k.name(), -1)

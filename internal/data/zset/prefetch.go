@@ -26,7 +26,7 @@ func (s *SortedSet) Prefetch(increments []Increment) {
 		if q := s.queue(); q != nil {
 			q.prefetch(batch)
 		} else if large {
-			x.prefetch(batch)
+			x.prefetch(batch, false)
 		}
 	}
 }
@@ -38,14 +38,14 @@ type destination struct {
 	leaf nodeID
 }
 
-func (x *indexed) prefetch(batch []Increment) {
+func (x *indexed) prefetch(batch []Increment, areScores bool) {
 	var refs [prefetchBatch]ref
 	x.prefetchRecords(batch, &refs)
 	leaves := x.tree.prefetchLeaves(refs[:len(batch)])
 	destinations := make([]destination, 0, prefetchBatch)
 	for i, increment := range batch {
 		to := destination{key: key{increment.Amount, increment.Member}, ref: refs[i]}
-		if l := leaves[i]; l == nil {
+		if l := leaves[i]; l == nil || areScores {
 			destinations = append(destinations, to)
 		} else if increment.Amount != 0 {
 			to.score += l.scores[l.indexOf(to.ref)]

@@ -60,6 +60,8 @@ func init() {
 		"zmrank":           "{t}board NAMES",
 		"zmrevrank":        "{t}board NAMES",
 		"zincrtie":         "{t}board 1 x 0.5",
+		"zchanges":         "{t}board 1",
+		"zpage":            "{t}board 0 4294967296 0",
 	})
 }
 

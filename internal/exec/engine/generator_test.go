@@ -22,7 +22,7 @@ type generator struct {
 func newGenerator(seed uint64, population int, include func(*command.Spec) bool) *generator {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), population: population}
 	for _, spec := range command.All() {
-		if spec.Is(command.Read|command.Write) && !spec.Is(command.PerPartition|command.CarriesStep) && spec.Group != "scripting" && include(spec) {
+		if spec.Is(command.Read|command.Write) && !spec.Is(command.PerPartition|command.CarriesStep|command.FeedsCopies) && spec.Group != "scripting" && include(spec) {
 			g.specs = append(g.specs, spec)
 		}
 	}

@@ -59,9 +59,13 @@ type Speculator struct {
 
 // NewSpeculator returns a speculator for the engine's store. Any goroutine may call it.
 func (e *Engine) NewSpeculator() *Speculator {
-	x := &execution{Engine: new(Engine), expiryMargin: speculationLife}
+	return &Speculator{mirror: e.store.NewMirror(), execution: newLoneExecution(speculationLife)}
+}
+
+func newLoneExecution(expiryMargin int64) *execution {
+	x := &execution{Engine: new(Engine), expiryMargin: expiryMargin}
 	x.coroutine = coroutine.New(x.runTask)
-	return &Speculator{mirror: e.store.NewMirror(), execution: x}
+	return x
 }
 
 // Speculate gives a [call.Speculation] to as many of some requests as it can. It takes the cluster's time.
@@ -93,7 +97,7 @@ func (d *Speculator) addToStep(request *call.Request) (added bool) {
 	}
 	c := &d.calls[len(d.step)]
 	c.Reset(request.Payload)
-	if c.Kind != call.Command || c.Decode() != nil || !isSimpleRead(&c.Call) {
+	if c.Kind != call.Command || c.Decode() != nil || !isSimpleRead(&c.Call) || c.Commands[0].Spec.Is(command.FeedsCopies) { // the ring is the core's
 		return false
 	}
 	request.PrefetchRoom()
@@ -131,28 +135,37 @@ func (d *Speculator) runFrom(first int) (next int) {
 func (d *Speculator) preview() {
 	d.accesses = d.accesses[:0]
 	for i := range d.step {
-		cmd := &d.calls[i].Commands[0]
-		d.accesses = append(d.accesses, values.Access{Key: cmd.Key})
-		describeMembers(cmd, &d.accesses[i])
+		d.addAccess(&d.calls[i].Commands[0])
 	}
 	if d.mirror.Show(d.accesses[0].Key) {
 		d.mirror.Preview(d.accesses)
 	}
 }
 
+func (d *Speculator) addAccess(cmd *command.Command) {
+	d.accesses = append(d.accesses, values.Access{Key: cmd.Key})
+	describeMembers(cmd, &d.accesses[len(d.accesses)-1])
+}
+
+// try runs a read in the mirror, and reports whether that has made its whole reply.
+func (d *Speculator) try(c *call.Call, reply *call.Reply, now int64, patience time.Duration) (isWhole bool, used time.Duration) {
+	x := d.execution
+	x.task = task{partition: d.mirror.Partition, call: c, reply: reply, entry: call.Entry{Time: now}}
+	finished, used := x.coroutine.Try(patience)
+	progress, err := x.finish(true)
+	x.idle = x.idle[:0] // the speculator keeps its one execution
+	return finished && err == nil && progress == call.Finished && reply.More == nil, used
+}
+
 // run runs one read, unless anything about it is unusual. Even an error is left to the core, where it may hold back other requests.
 func (d *Speculator) run(request *call.Request, c *call.Call) time.Duration {
-	x, p := d.execution, d.mirror.Partition
+	p := d.mirror.Partition
 	if c.Level > p.Settings().Level || !d.mirror.Show(c.Commands[0].Key) {
 		return 0
 	}
 	reply, buffer := &request.Reply, request.Reply.Body
-	x.task = task{partition: p, call: c, reply: reply, entry: call.Entry{Time: cmp.Or(request.Index.Now, d.now)}}
-	finished, used := x.coroutine.Try(longestSpeculation)
-	progress, err := x.finish(true)
-	x.idle = x.idle[:0] // the speculator keeps its one execution
-	succeeded := finished && err == nil && progress == call.Finished && !resp.IsError(reply.Body)
-	if succeeded && reply.More == nil && len(reply.Body) <= call.MaxSpeculativeBytes {
+	isWhole, used := d.try(c, reply, cmp.Or(request.Index.Now, d.now), longestSpeculation)
+	if isWhole && !resp.IsError(reply.Body) && len(reply.Body) <= call.MaxSpeculativeBytes {
 		request.Speculation = call.Speculation{At: p.Applied(), Until: d.now + speculationLife}
 		request.Ran = used
 	} else {

@@ -97,6 +97,11 @@ func (op *Call) Pass(brief bool) bool {
 	return passes
 }
 
+// TakeWay is [pipeline.Pipeline.TakeWay].
+func (op *Call) TakeWay(partition clustermap.PartitionID, way pipeline.Way) bool {
+	return op.line.pipe.TakeWay(&op.Command, partition, way)
+}
+
 // HoldBackLaterCommands makes the connection start nothing more until this call has its answer.
 func (op *Call) HoldBackLaterCommands() { op.line.pipe.SetBlocker(&op.Command) }
 

@@ -40,6 +40,7 @@ func NewEdge(config EdgeConfig) (*Edge, error) {
 	}
 	g := &gateway{server: config.Server, scripts: config.Scripts, model: model, shards: make(map[transport.Loop]shard)}
 	g.unsent.Budget = g.server.Budget()
+	g.keepCopies(Config{})
 	return &Edge{g}, nil
 }
 

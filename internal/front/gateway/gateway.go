@@ -1,6 +1,6 @@
 // Package gateway makes a cluster look like one plain Redis server.
 //
-// It keeps no state of its own. Package conn serves its clients, and hands each command to handler.Run (handler.go). That
+// It keeps no state of its own, only copies of hot sorted sets (copies.go). Package conn serves its clients, and hands each command to handler.Run (handler.go). That
 // forwards it on the connection's [driver.Client.Stream], which routes it, keeps its order and retries it under a request ID.
 // The reply comes back through relay.Receive. It passes through as the node encoded it, so the gateway has one set of
 // driver clients for RESP2 and another for RESP3.
@@ -22,6 +22,7 @@ import (
 	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/keeper"
 	"lanternfall.example/tallow/internal/front/library"
 	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -44,6 +45,9 @@ type Config struct {
 	// HTTP, if set, serves health checks and metrics to at most HTTPConnections at once.
 	HTTP            net.Listener
 	HTTPConnections int
+	// Copies says how to keep copies of hot sorted sets, except for its Cluster and Logger. CopyKeys are copied from the start, however cold.
+	Copies   keeper.Config
+	CopyKeys []string
 }
 
 const (
@@ -66,6 +70,8 @@ type gateway struct {
 	unsent     driver.UnsentAccount
 	scripts    *library.Library
 	users      *userFollower
+	copies     *copier
+	copyKeys   []string
 	census     census
 	surveySlot atomic.Uint32
 	// heardAt is when a node last took a report.
@@ -143,6 +149,7 @@ func newGateway(config Config) (*gateway, error) {
 		MostConnections: func() int { return max(sockets-clients.Loops*g.socketsOfShard(), 1) },
 	})
 	g.unsent.Budget = g.server.Budget()
+	g.keepCopies(config)
 	return g, nil
 }
 
@@ -188,6 +195,7 @@ func (g *gateway) socketsOfShard() int {
 }
 
 func (g *gateway) closeClients() {
+	g.copies.Close()
 	for c := range g.clients {
 		_ = c.Close()
 	}

@@ -24,6 +24,7 @@ type handler struct {
 	stream   driver.Caller
 	walk     walk
 	across   across
+	copies   copyReader
 }
 
 func (g *gateway) newHandler(c *conn.Conn) conn.Handler {
@@ -33,7 +34,9 @@ func (g *gateway) newHandler(c *conn.Conn) conn.Handler {
 }
 
 func (g *gateway) openHandler(c *conn.Conn) *handler {
-	return &handler{gateway: g, conn: c, shard: g.shardOf(c.Loop())}
+	h := &handler{gateway: g, conn: c, shard: g.shardOf(c.Loop())}
+	h.copies.handler = h
+	return h
 }
 
 // MustWait holds back what would leave the stream, within which alone order is kept, and what has no known partition.
@@ -75,6 +78,10 @@ func (h *handler) runLocal(op *conn.Call, parsed *command.Command) {
 			op.Answer(resp.AppendInt(op.Reply.Body, h.client.Now().UnixMilli()))
 			return
 		}
+		if cluster := h.client.Introduce(parsed.Args); cluster != nil { // to another gateway, which pulls from this one
+			op.Answer(resp.AppendBulk(op.Reply.Body, cluster))
+			return
+		}
 		if admin.GuardsUsers(parsed.Args) {
 			op.AnswerAside(h.conn.Admin().GuardUsers(parsed.Args))
 			return
@@ -100,6 +107,7 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 		op.Refuse("ERR BLOCKSTEP is for Tallow's own client; send MULTI and EXEC")
 	case h.goesInRounds(parsed):
 		h.runBlocking(op, parsed)
+	case h.copies.run(op, parsed, slot):
 	case !h.start(op, slot, sizeOf(parsed.Args), parsed.Writes()):
 	case op.Pass(parsed.Spec.Is(command.Brief)):
 		h.forward(op, parsed, h.relay(op))
@@ -139,7 +147,7 @@ func (h *handler) wait(op *conn.Call, send func(driver.Receiver)) {
 func (h *handler) Expire(op *conn.Call) bool {
 	isWalk := op == h.walk.op
 	switch {
-	case h.client == nil, isWalk && !h.client.SeesOutage():
+	case h.client == nil, h.copies.holds(op), isWalk && !h.client.SeesOutage():
 		return false
 	case isWalk:
 		h.walk.stop()

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,7 @@ func (g *gateway) checkReady(stopping context.Context) error {
 	case doubt != nil:
 		return errors.New("the cluster's users are not known; see the gateway's log")
 	}
-	return g.checkAlive()
+	return cmp.Or(g.copies.check(g.copyKeys), g.checkAlive())
 }
 
 // collect names its metrics apart from a node's, since a sum over both would count each request twice.
@@ -69,6 +70,9 @@ func (g *gateway) collect(m monitor.Metrics) {
 	m.Add("resends_total", "Requests sent to a node again.", float64(retries.Resends))
 	m.Add("redirects_total", "Requests that a node has answered with MOVED.", float64(retries.Redirects))
 	m.Add("overloads_total", "Requests that a node has refused for overload.", float64(retries.Overloads))
+	for _, count := range g.copies.Counts() {
+		m.Add(count.Name, count.Help, float64(count.Value))
+	}
 }
 
 func (g *gateway) retries() (sum driver.Stats) {

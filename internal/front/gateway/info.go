@@ -68,5 +68,5 @@ func (g *gateway) info() []session.Section {
 		{Name: "gateway_overloads", Value: retries.Overloads},
 		{Name: "cluster_partitions", Value: g.model.PartitionCount()},
 		{Name: "cluster_id_retention_milliseconds", Value: data.IDRetention},
-	}})
+	}}, g.copies.info())
 }

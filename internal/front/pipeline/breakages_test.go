@@ -25,6 +25,7 @@ var breakages = []string{
 	"C5 a failed write stops no later push",
 	"C5 a push waits for nothing",
 	"C5 a write waits for no read",
+	"F4 commands pass those that go another way",
 }
 
 func TestSimulatorNoticesEachBrokenRule(t *testing.T) {
@@ -32,7 +33,7 @@ func TestSimulatorNoticesEachBrokenRule(t *testing.T) {
 	for _, breakage := range breakages {
 		t.Run(breakage, func(t *testing.T) {
 			t.Parallel()
-			output := run([]string{breakage}, "-test.run=^TestSeeds$")
+			output := run([]string{breakage}, "-test.run=^Test(Seeds|WaysKeepOrder)$")
 			if rule := breakage[1:2]; !strings.Contains(output, "rule "+rule) && !strings.Contains(output, "or "+rule) {
 				t.Errorf("no check of rule %s has failed:\n%s", rule, output)
 			}

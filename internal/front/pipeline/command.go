@@ -110,6 +110,7 @@ type Command struct {
 	blocker        *Command
 	dependents     []clustermap.PartitionID
 	key            uint64 // a hash of its first key
+	way            Way
 
 	older, newer *Command // in the openList
 	nextReply    *Command

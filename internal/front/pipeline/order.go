@@ -19,6 +19,7 @@ import (
 //	a message         writes                                      a subscriber could miss what it announces
 //	one that takes    ranges                                      a range that breaks off would lose all later replies
 //	a provisional pop commands to other partitions                its reply could be kept until its client has left
+//	any               commands of its partition on another way    see ways.go
 //
 // The first two are counted in the partition's queue. For the others, the command looks back through the open commands.
 // A command that spans partitions is in no queue, so the whole connection waits instead: see Hold.
@@ -31,8 +32,9 @@ const (
 	anyWrite
 	anyRange
 	anyPublisher
+	anyAside // see ways.go
 
-	classCount = command.LastStage + 4
+	classCount = command.LastStage + 5
 )
 
 // stagesUpTo returns the class of the writes of some stage, and of all lower ones.
@@ -108,8 +110,9 @@ func (p *Pipeline) Pass(c *Command, brief bool) bool {
 	switch {
 	case c.Is(Message) && c.Since != c.Number:
 		c.needs |= anyWrite
-	case c.InRuns, c.Is(Message):
+	case c.InRuns && !p.followsAside(c), c.Is(Message):
 		return true
+	case c.InRuns:
 	case c.Provisional:
 		c.needs |= anyRange | anyCommand
 	case c.Takes:
@@ -201,10 +204,17 @@ func (p *Pipeline) assureReads(c *Command, q *queue) bool {
 
 // isBlocked reports whether there is an earlier command that it needs. The end of that will then advance its queue.
 func (p *Pipeline) isBlocked(c *Command) bool {
-	if c.blocker == nil && c.needs != 0 && p.open.has(c.needs) {
-		if c.blocker = p.findBlocker(c); c.blocker != nil {
-			c.blocker.dependents = append(c.blocker.dependents, c.Partition)
-		}
+	if c.blocker != nil {
+		return true
+	}
+	if c.needs != 0 && p.open.has(c.needs) {
+		c.blocker = p.findBlocker(c)
+	}
+	if c.blocker == nil && p.open.has(anyAside) {
+		c.blocker = p.findOtherWay(c)
+	}
+	if c.blocker != nil {
+		c.blocker.dependents = append(c.blocker.dependents, c.Partition)
 	}
 	return c.blocker != nil
 }
@@ -355,7 +365,7 @@ func (p *Pipeline) HoldFor(writes, spans, exclusive bool) Hold {
 	switch {
 	case writes && (spans || exclusive || p.spanningReads > 0):
 		return ForReturns | ForStreams
-	case exclusive, spans && p.open.has(anyWrite):
+	case exclusive, spans && p.open.has(anyWrite|anyAside):
 		return ForReturns
 	}
 	return 0

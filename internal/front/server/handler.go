@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/copies"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -56,6 +57,8 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 		h.runLocal(op, parsed)
 	case parsed.Spec.Is(command.CarriesStep):
 		h.runStep(op, parsed)
+	case !h.server.fillTurns.Admits(parsed, h.conn.Now()):
+		op.Refuse(copies.ErrBusy.Error())
 	case h.conn.MayPark(parsed):
 		h.runBlocking(op, parsed)
 	case parsed.HasKey && h.routeToKey(op, parsed.Key), !parsed.HasKey && h.routeAnywhere(op):

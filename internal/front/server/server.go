@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lanternfall.example/tallow/internal/copies"
 	"lanternfall.example/tallow/internal/front/calls"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/stats"
@@ -59,9 +60,10 @@ type Server struct {
 	walks   walks
 	tenure  *tenure
 	// hot is nil while no slot is.
-	hot    atomic.Pointer[hotSlots]
-	dealer dealer
-	loads  slotLoads
+	hot       atomic.Pointer[hotSlots]
+	dealer    dealer
+	loads     slotLoads
+	fillTurns copies.Turns
 	// popNames names the provisional pops of the node's own clients.
 	popNames *requestid.Generator
 	// unreachedAt maps a node's ID to the time at which a gateway last reported it as out of reach.

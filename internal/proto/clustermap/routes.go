@@ -73,6 +73,11 @@ func (m *Map) AppendRoutes(dst []byte, have Version, self NodeID) []byte {
 	return dst
 }
 
+// AppendRoutesCluster encodes no more of an update than RoutesCluster reads.
+func AppendRoutesCluster(dst []byte, cluster ClusterID) []byte {
+	return wire.AppendUint(dst, routesFormat, uint64(cluster))
+}
+
 // RoutesCluster returns the cluster that an encoded update is about.
 func RoutesCluster(update []byte) (ClusterID, error) {
 	in := wire.NewReader(update)

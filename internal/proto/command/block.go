@@ -62,7 +62,7 @@ func (b *Block) Add(c Command) error {
 			return ErrNotInteger
 		}
 		return b.Watch(c.Key, WatchToken(token))
-	case !c.Spec.RunsInBlocks() || c.Spec.Is(PerPartition):
+	case !c.Spec.RunsInBlocks() || c.Spec.Is(PerPartition|FeedsCopies):
 		return Error("ERR '" + c.Spec.Name + "' is not allowed inside a MULTI block")
 	case c.RequestID != nil && b.count > 0:
 		return errLateRequestID

@@ -143,7 +143,7 @@ func (c *Command) unwrap(args [][]byte) error {
 			return c.takeOnceKey()
 		case !c.Spec.Is(Wrapper):
 			mayLeadBlock := c.Spec.Is(Publishes) && !c.HasVersion && !c.Strict
-			if c.isWrapped() && c.Spec.Is(Local|PerPartition|CarriesStep) && !mayLeadBlock {
+			if c.isWrapped() && c.Spec.Is(Local|PerPartition|CarriesStep|FeedsCopies) && !mayLeadBlock {
 				return c.cannotWrap()
 			}
 			return nil

@@ -120,6 +120,8 @@ const (
 	Seeks
 	// TellsSlots marks a command with the subcommand KEYSLOT, which a script may call.
 	TellsSlots
+	// FeedsCopies marks a read whose reply is for a copy of its sorted set, and may differ among replicas. So it only runs by itself.
+	FeedsCopies
 
 	grow  = Write | MayGrow
 	store = grow | StreamsResult | ReplacesFirstKey

@@ -1,5 +1,7 @@
 package command
 
+import "lanternfall.example/tallow/internal/proto/clustermap"
+
 var sortedSetFamily = family{
 	title: "Sorted sets", group: "sorted-set",
 	rows: []row{
@@ -77,6 +79,10 @@ var sortedSetFamily = family{
 			"key member [member ...]", "O(log N) per member", "Returns several members' ranks and scores, highest score first."},
 		{196, "zincrtie", level0, 5, grow | Extension | AddsScores | IncrementsScore | AddsMembers, oneKey, NoElements, LoadIncrement, NoMerge,
 			"key points member tiebreak", "O(log N)", "Adds whole points to a score and keeps the smaller fraction, the tie-break."},
+		{197, "zchanges", clustermap.Level6, 3, Read | Extension | FeedsCopies | ReadsVersion | NotInScripts, oneKey, FoundElements, LoadHeader, NoMerge,
+			"key version", "O(M)", "Returns the changes since a version, in the form that a gateway's copy takes."},
+		{198, "zpage", clustermap.Level6, 5, Read | Extension | FeedsCopies | ReadsVersion | NotInScripts, oneKey, FoundElements, LoadValue, NoMerge,
+			"key from to filler", "O(M)", "Returns the members with a range of hashes, in the form that a gateway's copy takes."},
 	},
 }
 

@@ -67,7 +67,7 @@ func TestRandomFaults(t *testing.T) {
 	seed, rounds := uint64(setting(t, "TALLOW_TEST_SEED", 1)), setting(t, "TALLOW_TEST_ROUNDS", 8)
 	t.Parallel()
 	r := startScenario(t, testcluster.Options{Nodes: 5, Env: []string{"TALLOW_DROP_AFTER=1s", "TALLOW_AUDIT_INTERVAL=2s"}}, seed)
-	random := rand.New(rand.NewPCG(seed, 0))
+	random, copied := rand.New(rand.NewPCG(seed, 0)), r.watchCopies()
 	for round := range rounds {
 		moved := make(chan error, 1)
 		move := []string{"move", "--partition", strconv.Itoa(random.IntN(8)), "--to", r.anyNode(random).Name}
@@ -77,6 +77,7 @@ func TestRandomFaults(t *testing.T) {
 			t.Log(err) // a move may be refused while its node or the controllers are down
 		}
 	}
+	copied.finish()
 	if err := r.verdict(); err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,217 @@
+package copies
+
+import (
+	"errors"
+	"slices"
+
+	"lanternfall.example/tallow/internal/base/broken"
+	"lanternfall.example/tallow/internal/data/changes"
+	"lanternfall.example/tallow/internal/data/zset"
+)
+
+// Why a board has lost its members.
+var (
+	ErrLost = errors.New("the source no longer has the changes since the copy's version")
+	// ErrOvertaken is for a fill.
+	ErrOvertaken = errors.New("the set was replaced, or changed too much, while it was being copied")
+	// ErrWrong means a bug, or failing hardware, here or at a replica.
+	ErrWrong = errors.New("the copy differs from its source")
+)
+
+// A Phase says how far a Board has come.
+type Phase uint8
+
+const (
+	// Empty has no members, and only follows the set's state.
+	Empty Phase = iota
+	// Filling keeps the changes while Fill runs.
+	Filling
+	// Replaying has the fill's members, and works through those changes.
+	Replaying
+	// Exact has the set as it was at the end of the last pull.
+	Exact
+)
+
+func (p Phase) String() string { return [...]string{"empty", "filling", "replaying", "ready"}[p] }
+
+// A Board is the members of a copy. The zero Board is Empty.
+type Board struct {
+	phase Phase
+	// latest is the state of the last pull taken, and isPresent says that the pull was not Partial.
+	latest    changes.State
+	isPresent bool
+
+	set       *zset.SortedSet
+	version   changes.Version // of the last mark applied
+	nameBytes int64
+
+	// backlog has the changes after version, until the board is Exact.
+	backlog      []changes.List
+	backlogBytes int64
+	// unseen has the versions of the fill's pages that the replay has yet to pass, in order.
+	unseen []changes.Version
+	fills  FillNumber
+}
+
+// A FillNumber names one fill of a board.
+type FillNumber uint64
+
+// Phase returns the board's.
+func (b *Board) Phase() Phase { return b.phase }
+
+// State returns that of the last pull.
+func (b *Board) State() changes.State { return b.latest }
+
+// Set returns the members for the reads that the last pull covers, or nil if those must be relayed (F5).
+func (b *Board) Set() *zset.SortedSet {
+	if b.phase != Exact && !broken.Rule("F5 a board answers while it replays") {
+		return nil
+	}
+	return b.set
+}
+
+// Bytes returns the memory that the board takes, or will once it is filled.
+func (b *Board) Bytes() int64 {
+	switch {
+	case b.phase == Empty:
+		return 0
+	case b.phase == Exact:
+		return int64(b.set.Bytes())
+	}
+	return FillBytes(b.latest)
+}
+
+// Take takes each pull that the Follower has accepted, in order. An error says why the board has just become Empty.
+func (b *Board) Take(pull *changes.Pull) error {
+	b.latest, b.isPresent = pull.State, pull.Kind != changes.Partial
+	switch {
+	case pull.Kind == changes.Whole:
+		b.Clear()
+		b.phase, b.set, b.version = Exact, zset.NewSortedSet(), pull.Version
+	case b.phase == Empty:
+		return nil
+	case pull.Kind == changes.Lost && !broken.Rule("F7 a board goes on after a gap"):
+		return b.fail(ErrLost)
+	case b.phase != Exact:
+		return b.putOff(pull.List)
+	}
+	if err := b.apply(pull.List); err != nil {
+		return b.fail(err)
+	}
+	return b.checkSize()
+}
+
+func (b *Board) putOff(list changes.List) error {
+	if len(list) > 0 && (b.phase != Filling || !broken.Rule("F8 changes during a fill are dropped")) {
+		b.backlog, b.backlogBytes = append(b.backlog, slices.Clone(list)), b.backlogBytes+int64(len(list))
+	}
+	if b.backlogBytes > mostBacklog(b.latest) {
+		return b.fail(ErrOvertaken)
+	}
+	return nil
+}
+
+func (b *Board) checkSize() error {
+	if b.isPresent && (int64(b.set.Len()) != b.latest.Members || b.nameBytes != b.latest.NameBytes) {
+		return b.fail(ErrWrong)
+	}
+	return nil
+}
+
+// Clear makes the board Empty. A fill under way will be ignored.
+func (b *Board) Clear() { *b = Board{latest: b.latest, isPresent: b.isPresent, fills: b.fills + 1} }
+
+func (b *Board) fail(err error) error {
+	b.Clear()
+	return err
+}
+
+// WantsFill reports whether the board is Empty, and its key has a sorted set.
+func (b *Board) WantsFill() bool { return b.phase == Empty && b.latest.Members > 0 }
+
+// BeginFill must come before the first page is asked for.
+func (b *Board) BeginFill() FillNumber {
+	b.Clear()
+	b.phase, b.version = Filling, b.latest.Version
+	return b.fills
+}
+
+// EndFill takes what Fill has made. Replay must follow.
+func (b *Board) EndFill(number FillNumber, filled Filled) {
+	if b.phase != Filling || number != b.fills {
+		return
+	}
+	b.phase, b.set, b.nameBytes, b.unseen = Replaying, filled.set, filled.nameBytes, filled.versions
+	if broken.Rule("F8 the versions of pages are not checked") {
+		b.unseen = nil
+	}
+	b.passVersion()
+}
+
+// Replay does a short step of a Replaying board's work, and reports whether there may be more before the next pull. An error is as for Take.
+func (b *Board) Replay() (more bool, err error) {
+	switch {
+	case b.phase != Replaying:
+		return false, nil
+	case len(b.unseen) > 0 && b.unseen[0] < b.version:
+		return false, b.fail(ErrOvertaken)
+	case len(b.backlog) > 0:
+		list := b.backlog[0]
+		b.backlog[0], b.backlog, b.backlogBytes = nil, b.backlog[1:], b.backlogBytes-int64(len(list))
+		if err := b.apply(list); err != nil {
+			return false, b.fail(err)
+		}
+		return true, nil
+	case len(b.unseen) > 0:
+		return false, nil
+	}
+	b.phase, b.backlog, b.unseen = Exact, nil, nil
+	return false, b.checkSize()
+}
+
+func (b *Board) passVersion() {
+	if len(b.unseen) > 0 && b.unseen[0] == b.version {
+		b.unseen = b.unseen[1:]
+	}
+}
+
+// apply takes a batch of changes through each cache miss together, which halves their cost on a large set.
+func (b *Board) apply(list changes.List) error {
+	var (
+		item    changes.Item
+		batch   [zset.PrefetchBatch]zset.Increment
+		removed [zset.PrefetchBatch]bool
+	)
+	for len(list) > 0 {
+		count := 0
+		for count < len(batch) && len(list) > 0 {
+			if err := list.Cut(&item); err != nil {
+				return err
+			}
+			if item.Step > 0 {
+				b.version += item.Step
+				b.passVersion()
+				continue
+			}
+			batch[count], removed[count] = zset.Increment{Member: item.Member, Amount: item.Score}, item.Removed
+			count++
+		}
+		if count > 1 {
+			b.set.PrefetchScores(batch[:count])
+		}
+		for i, change := range batch[:count] {
+			b.change(change.Member, change.Amount, removed[i])
+		}
+	}
+	return nil
+}
+
+func (b *Board) change(member []byte, score float64, removed bool) {
+	if !removed {
+		if _, existed := b.set.Set(member, score); !existed {
+			b.nameBytes += int64(len(member))
+		}
+	} else if _, existed := b.set.Remove(member); existed {
+		b.nameBytes -= int64(len(member))
+	}
+}

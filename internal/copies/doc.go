@@ -1,0 +1,40 @@
+// Package copies keeps an exact copy of a hot sorted set in another process, so that reads of one board can spread over many machines.
+// It has no I/O, clock or goroutine. Package front/keeper gives it those in a gateway, and a simulator drives it from a seed.
+//
+// # The idea
+//
+// Every replica keeps a ring of the set's latest committed changes (package changes). A pull, ZCHANGES, is an ordinary linearizable
+// read that returns the changes since a version. A copy answers a batch of reads after one pull:
+//
+//	reads arrive ──► a pull leaves ──► it takes effect at the primary ──► its changes are applied ──► the reads are answered
+//
+// The copy then equals the set at the instant of the pull, which lies between each read's arrival and its reply. So the reads take effect
+// at that instant. Whatever would stop a read at the primary stops the pull: a lock, an overdue key, a restore, a deposed primary.
+// There is no lease, and no primary waits for a copy or knows of one. Time decides only when to pull and when to give up.
+//
+// # The rules
+//
+//	F1  A read is answered only after a pull that left after it arrived, and that reached the present.
+//	F2  It sees the state at the end of that pull, or of a later one, and never one in between.
+//	F3  One pull is under way at a time, and the reply to any other is ignored.
+//	F4  A connection's commands to a partition take effect in order, whether at the copy or at the primary (front/pipeline/ways.go).
+//	F5  With no exact copy, a read is relayed to the primary.
+//	F6  A copy's holder answers pulls from a ring of its own, under F1. So copies can form a tree, and by induction all are exact.
+//	F7  A ring knows only versions that the set has had, with no gap since. For any other cursor the copy is filled anew.
+//	F8  A new copy is exact once it has replayed the changes through the version of each of its pages.
+//
+// A [Follower] decides when to pull and which reads a pull covers (F1, F3, F6). A [Board] holds the members (F2, F5, F8).
+// They are apart so that one thread can pull while another applies.
+//
+// # Filling
+//
+// The set goes on changing while it is copied. So the board notes its version and keeps all changes from then on, while [Fill] reads
+// the members in pages, each at whatever version its source has. Scores are absolute, so replaying all those changes mends every page.
+// A page at a version that the changes never pass is of another history or another value, and the fill starts again.
+// Pages come from a backup or from another copy, which serves one filler of a key at a time ([Turns]).
+//
+// # Checks
+//
+// Each pull says how many members the set has, and the bytes of their names. An audit fetches a page from a replica, brings it up to the
+// copy's version with the ring, and compares. A copy that fails either is thrown away.
+package copies

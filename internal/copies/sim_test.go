@@ -1,0 +1,343 @@
+package copies
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/data/changes"
+	"lanternfall.example/tallow/internal/testing/mutate"
+)
+
+// The simulator has three holders of copies follow one key, from its primary or from each other, and lets a seed choose each step.
+// A read returns a digest of the whole set. Writes take effect in one step, so a history is linearizable exactly if each read
+// returns a state that the key has had between its arrival and its answer.
+
+var seeds = flag.Uint64("seeds", 60, "how many seeds the simulator runs")
+
+// A read is a client's, or else another holder's pull.
+type read struct {
+	arrived int // in the timeline
+	pull    *message
+}
+
+// A message is a pull on its way to its source, or with a reply on its way back.
+type message struct {
+	holder, source *holder // source is nil for the primary
+	ticket         Ticket
+	cursor         changes.Version
+	reply          *changes.Pull
+}
+
+type batch struct {
+	pull  *changes.Pull
+	reads []read
+}
+
+type holder struct {
+	follower Follower[read]
+	board    Board
+	queue    []batch
+	source   *holder
+	latest   Ticket
+	// fill takes the next step of the fill under way.
+	fill        func() (struct{}, bool)
+	stopFill    func()
+	pausedUntil time.Duration
+	answered    int
+}
+
+type world struct {
+	random  *rand.Rand
+	now     time.Duration
+	key     source
+	holders [3]holder
+	network []*message
+	isCalm  bool
+	fault   error
+	seen    map[string]int
+}
+
+func (w *world) chance(oneIn int) bool { return w.random.IntN(oneIn) == 0 }
+
+func (w *world) step() {
+	w.now += time.Duration(w.random.IntN(200)) * time.Microsecond
+	if !w.isCalm && w.chance(60) {
+		w.strike()
+	}
+	h := &w.holders[w.random.IntN(len(w.holders))]
+	switch choice := w.random.IntN(12); {
+	case choice == 0 && !w.key.isLocked:
+		w.key.write(false, w.random.IntN(4))
+	case choice <= 4:
+		w.deliver()
+	case choice == 5:
+		h.follower.Arrive(read{arrived: len(w.key.timeline) - 1}, w.now)
+	case w.now < h.pausedUntil:
+	case choice <= 7:
+		w.pull(h)
+	case choice <= 9:
+		w.apply(h)
+	case choice == 10:
+		w.tend(h)
+	default:
+		w.enqueue(h, nil, h.follower.Expire(w.now, nil))
+	}
+}
+
+func (w *world) strike() {
+	h := &w.holders[w.random.IntN(len(w.holders))]
+	switch w.random.IntN(12) {
+	case 0: // a failover or a move
+		w.key.changePrimary(0)
+	case 1: // a forced recovery
+		w.key.changePrimary(1 + w.random.IntN(6))
+	case 2: // a restore, a rename or a stored result
+		w.key.write(true, 20)
+	case 3: // a deletion or an expiry
+		w.key.write(true, 0)
+	case 4:
+		w.key.isLocked = w.chance(3)
+	case 5:
+		for range w.random.IntN(60) {
+			w.key.write(false, 4)
+		}
+	case 6:
+		h.pausedUntil = w.now + time.Duration(w.random.IntN(50))*time.Millisecond
+	case 7: // it may be itself, or make a circle
+		if h.source = nil; !w.chance(3) {
+			h.source = &w.holders[w.random.IntN(len(w.holders))]
+		}
+	case 8:
+		w.enqueue(h, nil, h.follower.Fail(h.latest, nil))
+	case 9: // its older reads run out of patience
+		w.now += Patience - time.Duration(w.random.IntN(5000))*time.Microsecond
+		w.key.write(false, 2)
+		h.follower.Arrive(read{arrived: len(w.key.timeline) - 1}, w.now)
+		w.enqueue(h, nil, h.follower.Expire(w.now+5*time.Millisecond, nil))
+	default: // its reply may still come
+		h.follower.Abandon(h.latest)
+	}
+}
+
+func (w *world) pull(h *holder) {
+	if due, isIdle := h.follower.Due(); isIdle && due <= w.now {
+		m := &message{holder: h, source: h.source}
+		m.ticket, m.cursor = h.follower.Pull(w.now)
+		h.latest, w.network = m.ticket, append(w.network, m)
+	}
+}
+
+func (w *world) deliver() {
+	if len(w.network) == 0 {
+		return
+	}
+	at := w.random.IntN(len(w.network))
+	m := w.network[at]
+	if m.reply == nil && m.source == nil && w.key.isLocked || m.reply != nil && w.now < m.holder.pausedUntil {
+		return
+	}
+	w.network = slices.Delete(w.network, at, at+1)
+	switch {
+	case !w.isCalm && w.chance(200): // it is cut off
+	case m.reply != nil:
+		w.receive(m)
+	case m.source != nil:
+		m.source.follower.Arrive(read{pull: m}, w.now)
+	default:
+		w.reply(m, w.key.pull(m.cursor))
+	}
+}
+
+func (w *world) reply(m *message, pull changes.Pull) {
+	parsed, err := changes.ParsePull(append(pull.AppendHead(nil), pull.List...))
+	w.fault = errors.Join(w.fault, err)
+	m.reply, w.network = &parsed, append(w.network, m)
+	w.seen[fmt.Sprintf("a pull of kind %d from a holder: %t", pull.Kind, m.source != nil)]++
+}
+
+func (w *world) receive(m *message) {
+	h := m.holder
+	if reads, accepted := h.follower.Receive(m.ticket, m.reply, nil); accepted {
+		w.enqueue(h, m.reply, slices.DeleteFunc(reads, func(r read) bool {
+			if r.pull != nil {
+				w.reply(r.pull, h.follower.Answer(nil, r.pull.cursor))
+			}
+			return r.pull != nil
+		}))
+	}
+}
+
+func (w *world) enqueue(h *holder, pull *changes.Pull, reads []read) {
+	if pull != nil || len(reads) > 0 {
+		h.queue = append(h.queue, batch{pull, reads})
+	}
+}
+
+func (w *world) note(err error) {
+	if errors.Is(err, ErrWrong) {
+		w.fault = errors.Join(w.fault, err)
+	} else if err != nil {
+		w.seen[err.Error()]++
+	}
+}
+
+func (w *world) apply(h *holder) {
+	if len(h.queue) == 0 || w.chance(2) {
+		_, err := h.board.Replay()
+		w.note(err)
+	}
+	if len(h.queue) == 0 {
+		return
+	}
+	b := h.queue[0]
+	if h.queue = h.queue[1:]; b.pull != nil {
+		w.note(h.board.Take(b.pull))
+	}
+	for _, r := range b.reads {
+		if r.pull != nil { // it is relayed
+			r.pull.source, w.network = nil, append(w.network, r.pull)
+		} else if b.pull != nil && h.board.Set() != nil {
+			w.answer(h, r)
+		}
+	}
+}
+
+func (w *world) answer(h *holder, r read) {
+	var digest uint64
+	for member, score := range h.board.Set().Ascend(0) {
+		digest += digestOf(member, score)
+	}
+	if h.answered++; !slices.Contains(w.key.timeline[r.arrived:], digest) {
+		w.fault = errors.Join(w.fault, errors.New("a read is not linearizable"))
+	}
+}
+
+// tend fills a board a page at a time, or audits it.
+func (w *world) tend(h *holder) {
+	switch {
+	case h.fill != nil:
+		if _, more := h.fill(); !more {
+			h.fill = nil
+		}
+	case h.board.WantsFill():
+		number, members := h.board.BeginFill(), h.board.State().Members
+		h.fill, h.stopFill = iter.Pull(func(yield func(struct{}) bool) {
+			filled, err := Fill(members, 1, func() Pager { return &simulatedPager{world: w, yield: yield} })
+			if yield(struct{}{}) && err == nil {
+				h.board.EndFill(number, filled)
+			}
+		})
+	case h.board.Phase() == Exact:
+		from := w.random.Uint64N(changes.HashCount)
+		page := w.key.page(changes.Hashes{From: from, To: changes.HashCount})
+		h.fill, h.stopFill = iter.Pull(func(yield func(struct{}) bool) {
+			since, _ := h.follower.Since(page.Version, 1<<20)
+			isDone, err := h.board.Audit(from, page, since)
+			if w.note(err); isDone {
+				w.seen["an audit"]++
+			}
+		})
+	}
+}
+
+type simulatedPager struct {
+	world *world
+	yield func(struct{}) bool
+	asked []changes.Hashes
+}
+
+func (p *simulatedPager) Ask(hashes changes.Hashes) { p.asked = append(p.asked, hashes) }
+func (*simulatedPager) Close()                      {}
+
+func (p *simulatedPager) Take() (changes.Page, error) {
+	if !p.yield(struct{}{}) {
+		return changes.Page{}, errors.New("the simulation has ended")
+	}
+	asked := p.asked[0]
+	p.asked, asked.To = p.asked[1:], min(asked.To, asked.From+changes.HashCount/3+1)
+	return p.world.key.page(asked), nil
+}
+
+// calm ends all faults. Every holder must then answer reads again, while the key goes on changing.
+func (w *world) calm() error {
+	w.isCalm, w.key.isLocked = true, false
+	for i := range w.holders {
+		h := &w.holders[i]
+		if h.source, h.answered = nil, 0; i > 0 {
+			h.source = &w.holders[i-1]
+		}
+		h.follower.Abandon(h.latest)
+	}
+	w.key.write(false, 20)
+	for range 100_000 {
+		if w.step(); w.fault != nil || min(w.holders[0].answered, w.holders[1].answered, w.holders[2].answered) >= 20 {
+			return w.fault
+		}
+	}
+	return errors.New("a holder answers no reads")
+}
+
+func simulate(seed uint64, seen map[string]int) error {
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), seen: seen}
+	w.key = source{random: w.random}
+	w.key.changePrimary(0)
+	defer func() {
+		for i := range w.holders {
+			if h := &w.holders[i]; h.fill != nil {
+				h.stopFill()
+			}
+		}
+	}()
+	for step := 0; step < 4000 && w.fault == nil; step++ {
+		w.step()
+	}
+	if w.fault != nil {
+		return w.fault
+	}
+	return w.calm()
+}
+
+func TestSeeds(t *testing.T) {
+	seen := map[string]int{}
+	for seed := range *seeds {
+		if err := simulate(seed, seen); err != nil {
+			t.Fatalf("seed %d has a fault: %v", seed, err)
+		}
+	}
+	const kindsOfPull, others = 4 * 2, 3
+	if t.Log(seen); len(seen) != kindsOfPull+others {
+		t.Errorf("the seeds have met only %v", seen)
+	}
+}
+
+var breakages = []string{
+	"F1 a pull covers reads that came after it left",
+	"F1 a pull that stops short of the present covers reads",
+	"F1 the reads behind one that is relayed take its place in the pull",
+	"F3 the reply to a pull that was given up counts",
+	"F5 a board answers while it replays",
+	"F6 a holder hands on a whole set that has changed since",
+	"F7 a cursor that the ring lacks takes the next",
+	"F7 a board goes on after a gap",
+	"F8 changes during a fill are dropped",
+	"F8 the versions of pages are not checked",
+}
+
+func TestSimulatorNoticesEachBrokenRule(t *testing.T) {
+	run := mutate.Build(t)
+	for _, breakage := range breakages {
+		t.Run(breakage, func(t *testing.T) {
+			t.Parallel()
+			if output := run([]string{breakage}, "-test.run=^TestSeeds$"); !strings.Contains(output, "has a fault") {
+				t.Errorf("the simulator has noticed nothing:\n%s", output)
+			}
+		})
+	}
+}

@@ -1,0 +1,118 @@
+package changes
+
+import (
+	"cmp"
+	"slices"
+
+	"lanternfall.example/tallow/internal/base/broken"
+)
+
+// chunkBytes bounds the search for a cursor. A chunk ends at the first mark beyond it.
+const chunkBytes = 4<<10 - 128
+
+// A Ring has the latest changes of one sorted set, without a gap. The zero Ring is at version 0.
+type Ring struct {
+	// Limit is the memory beyond which the oldest changes go.
+	Limit int
+
+	head   Version
+	closed []chunk // oldest first
+	open   chunk
+	bytes  int // of closed
+}
+
+// A chunk has the changes after a version.
+type chunk struct {
+	base Version
+	list List
+}
+
+// LimitFor returns the Limit for a set that takes some memory. Beyond it, a new fill would hardly take longer than the changes.
+// The highest is 6 s of a board that takes 200,000 updates a second.
+func LimitFor(setBytes int64) int { return int(min(setBytes/8, 32<<20)) }
+
+// Head returns the version that the last changes have made.
+func (r *Ring) Head() Version { return r.head }
+
+// Bytes returns the ring's memory.
+func (r *Ring) Bytes() int { return r.bytes + cap(r.open.list) }
+
+// Restart forgets all changes, and goes on from a version.
+func (r *Ring) Restart(head Version) { *r = Ring{Limit: r.Limit, head: head, open: chunk{base: head}} }
+
+// Add adds changes, without marks, that make a version. One that is not above the head restarts the ring.
+func (r *Ring) Add(changes List, version Version) {
+	if version <= r.head {
+		r.Restart(version)
+		return
+	}
+	r.open.list, r.head = append(r.open.list, changes...).withMark(version-r.head), version
+	if len(r.open.list) < chunkBytes {
+		return
+	}
+	r.closed, r.bytes = append(r.closed, r.open), r.bytes+cap(r.open.list)
+	r.open = chunk{base: version}
+	for r.bytes > r.Limit && len(r.closed) > 0 {
+		oldest := r.closed[0].list
+		r.closed[0], r.closed, r.bytes = chunk{}, r.closed[1:], r.bytes-cap(oldest)
+		if cap(oldest) <= 2*chunkBytes {
+			r.open.list = oldest[:0]
+		}
+	}
+	r.open.list = slices.Grow(r.open.list, chunkBytes+64)
+}
+
+// Extend adds a list that follows the head. After an error the ring must be restarted.
+func (r *Ring) Extend(list List) error {
+	var item Item
+	for unmarked := list; len(list) > 0; {
+		before := list
+		if err := list.Cut(&item); err != nil {
+			return err
+		}
+		if item.Step > 0 {
+			r.Add(unmarked[:len(unmarked)-len(before)], r.head+item.Step)
+			unmarked = list
+		}
+	}
+	return nil
+}
+
+func (r *Ring) chunk(i int) *chunk {
+	if i == len(r.closed) {
+		return &r.open
+	}
+	return &r.closed[i]
+}
+
+// Since appends the changes after a version, until they reach the head or pass some bytes, and returns the version that they make.
+// It finds only a version that the set has had (F7). Another, however near, may be of a history that was lost, or of another value.
+func (r *Ring) Since(dst List, cursor Version, bytes int) (_ List, reached Version, found bool) {
+	i := len(r.closed)
+	if cursor < r.open.base {
+		var exact bool
+		if i, exact = slices.BinarySearchFunc(r.closed, cursor, func(c chunk, v Version) int { return cmp.Compare(c.base, v) }); !exact {
+			i--
+		}
+	}
+	if i < 0 || cursor == 0 || cursor > r.head {
+		return dst, 0, false
+	}
+	rest, at := r.chunk(i).list, r.chunk(i).base
+	for item := new(Item); at < cursor && rest.Cut(item) == nil; {
+		at += item.Step
+	}
+	if at != cursor {
+		if !broken.Rule("F7 a cursor that the ring lacks takes the next") {
+			return dst, 0, false
+		}
+		dst = dst.withMark(at - cursor)
+	}
+	end := len(dst) + bytes
+	for dst = append(dst, rest...); i < len(r.closed); dst = append(dst, r.chunk(i).list...) {
+		if i++; len(dst) >= end {
+			return dst, r.chunk(i).base, true
+		}
+	}
+	return dst, r.head, true
+}

@@ -1,0 +1,66 @@
+package values
+
+import (
+	"math"
+
+	"lanternfall.example/tallow/internal/data/changes"
+	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/data/zset"
+)
+
+// This file serves the copies of a sorted set, and lets one be read like the set itself. See package copies.
+
+// noteSavedSet tells a spread sorted set's ring of the key's new version.
+func (k *Key) noteSavedSet() {
+	var from changes.Version
+	if k.stored.generation == k.generation {
+		from = k.stored.version
+	}
+	k.records.NoteSaved(k.generation, k.treeExtent(), from, k.version)
+}
+
+// Pull returns the changes to a key since a version. It keeps their list in buffer, and is for a Tx that changes nothing.
+func (k *Key) Pull(buffer changes.List, cursor changes.Version) changes.Pull {
+	if k.exists() && k.kind != TypeSortedSet {
+		return changes.Pull{Kind: changes.Lost, List: buffer[:0]}
+	}
+	present := changes.State{
+		Version: k.version, Members: int64(k.count), NameBytes: k.size - int64(k.count)*records.ScoreBytes, Level: k.tx.Settings().Level,
+	}
+	switch {
+	case k.spread():
+		return k.tx.partition.Ring(k.generation, k.version).Pull(buffer, cursor, present)
+	case cursor == k.version && cursor != 0:
+		return changes.Pull{Kind: changes.Present, State: present, List: buffer[:0]}
+	}
+	return changes.Pull{Kind: changes.Whole, State: present, List: k.SortedSet().Page(buffer, changes.Hashes{To: changes.HashCount}).List}
+}
+
+// Page returns the members with some hashes, or the first of them, and keeps their list in buffer.
+func (s SortedSet) Page(buffer changes.List, asked changes.Hashes) changes.Page {
+	const membersPerStep = 8
+	page := changes.PageOf(s.members(), buffer, asked)
+	page.Version = s.key.version
+	s.key.records.Step(min(s.Len(), len(page.List)/records.ScoreBytes) / membersPerStep)
+	return page
+}
+
+// NewCopyMirror returns a mirror of no store, for ShowCopy.
+func NewCopyMirror() *Mirror { return new(Store).NewMirror() }
+
+// ShowCopy makes a copy of a sorted set the one key that can be read. The mirror holds on to it until the next call.
+func (m *Mirror) ShowCopy(name []byte, set *zset.SortedSet, copied changes.State) {
+	const generation = 1
+	state := records.State{LastGeneration: math.MaxInt64}
+	state.Settings.Level = copied.Level
+	m.records.ShowState(0, &state)
+	l := &m.store.lookup
+	l.recordKey, l.header, l.cacheVersion = state.Area.HeaderKey(l.recordKey[:0], name), header{}, m.store.CacheVersion()
+	if copied.Members > 0 {
+		l.header = header{
+			kind: TypeSortedSet, version: copied.Version, generation: generation,
+			count: int(copied.Members), size: copied.NameBytes + copied.Members*records.ScoreBytes,
+		}
+	}
+	m.records.ShowSortedSet(generation, set)
+}

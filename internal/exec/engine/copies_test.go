@@ -1,0 +1,106 @@
+package engine_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"testing"
+
+	"lanternfall.example/tallow/internal/data/changes"
+	"lanternfall.example/tallow/internal/exec/engine"
+)
+
+func (n *node) pull(key string, cursor changes.Version) changes.Pull {
+	pull, err := changes.ParsePull(n.call("ZCHANGES", key, strconv.FormatUint(cursor, 10)).Bytes)
+	n.check(err)
+	return pull
+}
+
+func (n *node) scores(key string) map[string]float64 {
+	scores := map[string]float64{}
+	for _, pair := range n.call("ZRANGE", key, "0", "-1", "WITHSCORES").Elements {
+		scores[pair.Elements[0].Text()], _ = strconv.ParseFloat(pair.Elements[1].String()[1:], 64)
+	}
+	return scores
+}
+
+func applyChanges(scores map[string]float64, list changes.List) error {
+	for item := new(changes.Item); len(list) > 0; {
+		if err := list.Cut(item); err != nil {
+			return err
+		}
+		if item.Removed {
+			delete(scores, string(item.Member))
+		} else if item.Step == 0 {
+			scores[string(item.Member)] = item.Score
+		}
+	}
+	return nil
+}
+
+func (n *node) addPlayers(key string, count int) {
+	args := []string{"ZADD", key}
+	for i := range count {
+		args = append(args, strconv.Itoa(i), playerName(i))
+	}
+	n.call(args...)
+}
+
+// Only a change of value may break the ring, and whatever it gives must be right.
+func TestPullsFollowEveryCommittedChange(t *testing.T) {
+	n, random := newNode(t, engine.Options{}), rand.New(rand.NewPCG(1, 2))
+	keeping := []string{
+		"ZINCRBY {b}a 1.5 %s", "ZADD {b}a 7 %s 8 new", "ZREM {b}a %s new", "ZPOPMIN {b}a 2", "ZREMRANGEBYRANK {b}a 3 5", "ZINCRBY {b}b 2 %s",
+		"ZINCRBY {b}a 1 %s; STRICT LPUSH {b}a x", "ZREM {b}a %s; ZINCRBY {b}b 1 x; ZADD {b}a 3 y", "ZINCRBY {b}a 1 %s; ZCARD {b}a; ZINCRBY {b}a 1 z",
+		"EXPIRE {b}a 100000", "FREEZE {b}a; THAW {b}a", "RENAME {b}a {b}c; ZINCRBY {b}c 1 %s; RENAME {b}c {b}a",
+	}
+	breaking := []string{
+		"RENAME {b}a {b}c; RENAME {b}b {b}a; RENAME {b}c {b}b", "COPY {b}b {b}a REPLACE", "ZUNIONSTORE {b}a 2 {b}a {b}b", "ZREMRANGEBYRANK {b}a 200 -1", "FLUSHALL",
+	}
+	var cursor changes.Version
+	var copied map[string]float64
+	for round := range 1000 {
+		line, mayBreak := keeping[random.IntN(len(keeping))], round%40 == 0
+		if mayBreak {
+			line = breaking[random.IntN(len(breaking))]
+			n.do("ZINCRBY {b}a 1 x; ZINCRBY {b}b 1 x") // both have one version
+			n.pull("{b}b", 0)
+		}
+		n.do(strings.ReplaceAll(line, "%s", playerName(random.IntN(300))))
+		if mayBreak {
+			n.addPlayers("{b}a", 300)
+			n.addPlayers("{b}b", 400)
+		}
+		want := n.scores("{b}a")
+		switch pull := n.pull("{b}a", cursor); {
+		case pull.Kind == changes.Lost && mayBreak:
+			copied, cursor = want, pull.Version
+		case pull.Kind != changes.Present:
+			t.Fatalf("after %s, a pull is of kind %d", line, pull.Kind)
+		default:
+			n.check(applyChanges(copied, pull.List))
+			if cursor = pull.Version; !maps.Equal(copied, want) || pull.Members != int64(len(want)) {
+				t.Fatalf("after %s, the copy differs", line)
+			}
+		}
+	}
+}
+
+func TestBackupHasTheRingOfALargeSetBeforeAnybodyPulls(t *testing.T) {
+	primary, backup := newNode(t, engine.Options{}), newNode(t, engine.Options{})
+	primary.addPlayers("b", 30_000)
+	primary.do("ZINCRBY b 1 first")
+	cursor := primary.pull("b", 0).Version
+	for i := range 100 {
+		primary.do(fmt.Sprintf("ZINCRBY b 1 %s", playerName(i)))
+	}
+	for _, entry := range primary.log {
+		backup.apply(entry, nil)
+	}
+	got, want := backup.pull("b", cursor), primary.pull("b", cursor)
+	if got.Kind != changes.Present || got.State != want.State || string(got.List) != string(want.List) || len(got.List) == 0 {
+		t.Errorf("the backup gives %+v, and the primary %+v", got, want)
+	}
+}

@@ -1,0 +1,202 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"testing"
+
+	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/front/keeper"
+	"lanternfall.example/tallow/internal/testing/testcluster"
+)
+
+// A copyingGateway runs in this process.
+type copyingGateway struct {
+	t       *testing.T
+	address string
+	*copier
+}
+
+func startCopying(t *testing.T, cluster *testcluster.Cluster, room int64, source string, keys ...string) *copyingGateway {
+	c := &copyingGateway{t: t}
+	config := Config{
+		Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience}, CopyKeys: keys,
+		Copies: keeper.Config{Memory: func() int64 { return room }, Source: source},
+	}
+	c.address, _ = startObserved(t, config, func(g *gateway) { c.copier = g.copies })
+	return c
+}
+
+func (c *copyingGateway) count(name string) int64 {
+	for _, count := range c.Counts() {
+		if count.Name == name {
+			return count.Value
+		}
+	}
+	c.t.Fatalf("no figure is called %s", name)
+	return 0
+}
+
+// fromCopy repeats a read until the copy has answered it, since a starved gateway may relay any.
+func (c *copyingGateway) fromCopy(u *user, read string) (reply []byte) {
+	c.t.Helper()
+	testcluster.Eventually(c.t, func() error {
+		before := c.count("copy_reads_total")
+		if reply = u.raw(read); c.count("copy_reads_total") == before {
+			return fmt.Errorf("%s was relayed: %+v", read, c.Status())
+		}
+		return nil
+	})
+	return reply
+}
+
+func (u *user) raw(command string) []byte {
+	u.t.Helper()
+	u.send(command)
+	reply, err := u.replies.ReadRaw()
+	if err != nil {
+		u.t.Fatal(err)
+	}
+	return bytes.Clone(reply)
+}
+
+func (u *user) fillBoard(key string, members int) {
+	for first := 0; first < members; first += 1000 {
+		command := []string{"ZADD", key}
+		for i := first; i < min(first+1000, members); i++ {
+			command = append(command, strconv.FormatFloat(float64(i%977)/4, 'g', -1, 64), "p"+strconv.Itoa(i))
+		}
+		u.script(strings.Join(command, " ") + " => :...")
+	}
+}
+
+var boardReads = []string{
+	"ZCARD b", "ZSCORE b p7", "ZSCORE b nobody", "ZMSCORE b p1 nobody p99", "ZRANK b p50 WITHSCORE", "ZREVRANK b p50", "ZCOUNT b (3 +inf",
+	"ZLEXCOUNT b - +", "ZRANGE b 0 9 WITHSCORES", "ZREVRANGE b 0 999 WITHSCORES", "ZRANGE b (5 9 BYSCORE LIMIT 3 20", "ZRANGEBYLEX b - + LIMIT 0 3",
+	"ZREVRANGEBYSCORE b +inf 100 WITHSCORES LIMIT 0 5", "ZREVAROUND b p60 5", "ZAROUND b p60 2", "ZMREVRANK b p3 nobody", "ZSCAN b 0 COUNT 20",
+	"ZRANDMEMBER b 0", "ZRANGE b x y", "GEOPOS b p4",
+}
+
+func TestCopies(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 4})
+	const room = 1 << 30
+	relaying := startCopying(t, cluster, 0, "")
+
+	t.Run("give the primary's bytes through every change of their key", func(t *testing.T) {
+		first := startCopying(t, cluster, room, "", "b")
+		second := startCopying(t, cluster, room, first.address, "b")
+		primary := connect(t, relaying.address)
+		compare := func(after string) {
+			for _, hello := range []string{"HELLO 2", "HELLO 3"} {
+				primary.raw(hello)
+				for _, g := range []*copyingGateway{second, first} {
+					u := connect(t, g.address)
+					u.raw(hello)
+					for _, read := range boardReads {
+						if got, want := g.fromCopy(u, read), primary.raw(read); !bytes.Equal(got, want) {
+							t.Fatalf("after %s, %s gave %.200q, want %.200q", after, read, got, want)
+						}
+					}
+				}
+			}
+		}
+		testcluster.Eventually(t, func() error {
+			if first.count("copy_served_pulls_total") == 0 {
+				return errors.New("the second gateway pulls from the primary")
+			}
+			return nil
+		})
+		compare("nothing")
+		primary.fillBoard("b", 100)
+		compare("a small set")
+		primary.fillBoard("b", 30_000)
+		primary.fillBoard("{b}other", 500)
+		for _, change := range []string{
+			"ZINCRBY b 1e300 p7", "ZADD b -inf p1 0.1 new", "ZREM b p50 p99", "ZPOPMAX b 3", "ZREMRANGEBYRANK b 100 199", "EXPIRE b 1000",
+			"ZREMRANGEBYRANK b 1000 -1", "RENAME {b}other b", "ZUNIONSTORE b 1 b WEIGHTS 2", "PEXPIRE b 1", "ZADD b 1 p7", "DEL b",
+		} {
+			if reply := primary.raw(change); reply[0] == '-' {
+				t.Fatalf("%s: %s", change, reply)
+			}
+			if change == "PEXPIRE b 1" {
+				testcluster.Eventually(t, func() error {
+					if got := string(connect(t, first.address).raw("ZCARD b")); got != ":0\r\n" {
+						return fmt.Errorf("the key has %s members", got)
+					}
+					return nil
+				})
+			}
+			compare(change)
+		}
+		primary.script("SET b text => +OK")
+		connect(t, second.address).script("ZSCORE b p7 => -WRONGTYPE...", "DEL b => :1")
+		if wrong := first.count("copy_mismatches_total") + second.count("copy_mismatches_total"); wrong > 0 {
+			t.Errorf("%d copies differed", wrong)
+		}
+	})
+
+	t.Run("keep a connection's order", func(t *testing.T) {
+		g := startCopying(t, cluster, room, "", "order")
+		u, random := connect(t, g.address), rand.New(rand.NewPCG(1, 1))
+		u.fillBoard("order", 5000)
+		u.script("ZADD order 0 me => :1")
+		g.fromCopy(u, "ZCARD order")
+		score := 0
+		for goal := g.count("copy_reads_total") + 500; g.count("copy_reads_total") < goal && !t.Failed(); {
+			var lines []string
+			for range 1 + random.IntN(12) {
+				switch random.IntN(8) {
+				case 0, 1:
+					score++
+					lines = append(lines, fmt.Sprintf(`ZINCRBY order 1 me => "%d"`, score))
+				case 2:
+					lines = append(lines, "ZRANGE order 0 -1 => *[...") // which the copy hands back
+				case 3:
+					score++
+					lines = append(lines, "MULTI => +OK", "ZINCRBY order 1 me => +QUEUED", "INCR elsewhere => +QUEUED", "EXEC => *[...")
+				default:
+					lines = append(lines, fmt.Sprintf(`ZSCORE order me => "%d"`, score))
+				}
+			}
+			u.script(lines...)
+		}
+		u.script("ZCARD order => :5001", "DEL order elsewhere => :2", "ZCARD order => :0")
+	})
+
+	t.Run("obey the user's permissions", func(t *testing.T) {
+		g := startCopying(t, cluster, room, "", "secret")
+		u := connect(t, g.address)
+		u.script("ZADD secret 1 m => :1", "ACL SETUSER guest on >pw ~public +@all => +OK", "ACL SETUSER ranker on >pw ~* +zrank => +OK")
+		g.fromCopy(u, "ZCARD secret")
+		u.script("AUTH guest pw => +OK", "ZCARD secret => -NOPERM...", "ZCHANGES secret 0 => -NOPERM...", "ZPAGE secret 0 9 0 => -NOPERM...",
+			"AUTH ranker pw => +OK", "ZSCORE secret m => -NOPERM...")
+		if got := string(g.fromCopy(u, "ZRANK secret m")); got != ":0\r\n" {
+			t.Errorf("the rank is %q", got)
+		}
+	})
+
+	t.Run("stay within their memory", func(t *testing.T) {
+		connect(t, relaying.address).fillBoard("large", 2000)
+		g := startCopying(t, cluster, 2<<20, "", "large")
+		testcluster.Eventually(t, func() error {
+			if status := g.Status()[0]; status.Obstacle == nil {
+				return fmt.Errorf("the copy is %+v", status)
+			}
+			return nil
+		})
+		u := connect(t, g.address)
+		u.script("ZCARD large => :2000")
+		if info := string(u.raw("INFO copies")); !strings.Contains(info, "is left for copies") || g.count("copy_fills_total") > 0 {
+			t.Errorf("INFO says %s", info)
+		}
+	})
+
+	t.Run("are fed only by lone, valid commands", func(t *testing.T) {
+		connect(t, relaying.address).script("MULTI => +OK", "ZADD w 1 m => +QUEUED", "ZCHANGES w 0 => -ERR...", "EXEC => -EXECABORT...", "STRICT ZCHANGES w 0 => -ERR...",
+			"ZCHANGES w x => -ERR...", "ZPAGE w 5 5 0 => -ERR...", "ZPAGE w 0 4294967297 0 => -ERR...")
+	})
+}

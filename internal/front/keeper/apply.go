@@ -1,0 +1,168 @@
+package keeper
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"lanternfall.example/tallow/internal/base/stages"
+	"lanternfall.example/tallow/internal/copies"
+	"lanternfall.example/tallow/internal/exec/engine"
+	"lanternfall.example/tallow/internal/proto/call"
+)
+
+// reviewInterval is how often the applier looks for reads that have waited too long, and at its memory.
+const reviewInterval = 50 * time.Millisecond
+
+// An applier is the state of the goroutine that owns the members.
+type applier struct {
+	*Copy
+	board  copies.Board
+	reader *engine.CopyReader
+	name   []byte
+	spare  []batch
+}
+
+func (c *Copy) apply() {
+	a := &applier{Copy: c, reader: engine.NewCopyReader(), name: []byte(c.key)}
+	reviews := time.NewTicker(reviewInterval)
+	defer reviews.Stop()
+	defer a.close()
+	for {
+		select {
+		case <-c.life.Done():
+			return
+		case <-c.wakeApplier:
+			a.takeQueue()
+		case <-reviews.C:
+			a.review()
+		case task := <-c.tasks:
+			task(a)
+		}
+		more, err := a.board.Replay()
+		if a.note(err); more {
+			wake(c.wakeApplier)
+		}
+	}
+}
+
+// onApplier runs a task there and waits for it, unless the copy has ended.
+func (c *Copy) onApplier(task func(*applier)) {
+	done := make(chan struct{})
+	select {
+	case c.tasks <- func(a *applier) { task(a); a.note(nil); close(done) }:
+		<-done
+	case <-c.life.Done():
+	}
+}
+
+func (a *applier) takeQueue() {
+	a.mutex.Lock()
+	batches := a.queue
+	a.queue, a.queuedBytes = a.spare, 0
+	a.mutex.Unlock()
+	for _, b := range batches {
+		if b.pull != nil {
+			a.note(a.board.Take(b.pull))
+		}
+		if set := a.board.Set(); b.pull == nil || set == nil {
+			a.relay(b.reads...)
+		} else if len(b.reads) > 0 {
+			a.reader.Show(a.name, set, a.board.State())
+			a.answer(b.reads)
+			a.reader.Show(a.name, nil, a.board.State())
+		}
+	}
+	a.spare = slices.Delete(batches, 0, len(batches))
+}
+
+func (a *applier) answer(reads []Read) {
+	var requests [engine.CopyReadBatch]*call.Request
+	for some := range slices.Chunk(reads, len(requests)) {
+		for i, read := range some {
+			requests[i] = read.Request
+		}
+		a.reader.Preview(requests[:len(some)])
+		for i, read := range some {
+			if read.Reader.IsRelaying() || !a.reader.Read(i, &read.Request.Reply) {
+				a.relay(read)
+				continue
+			}
+			a.keeper.counts.reads.Add(1)
+			read.Request.Trace.Enter(stages.Return)
+			read.Reader.Answered(read.Request)
+		}
+	}
+}
+
+func (a *applier) relay(reads ...Read) {
+	for _, read := range reads {
+		a.keeper.counts.relayed.Add(1)
+		read.Reader.Relay(read.Request)
+	}
+}
+
+// note publishes the board's phase. An error is why it has just become empty.
+func (a *applier) note(err error) {
+	if errors.Is(err, copies.ErrWrong) {
+		a.keeper.counts.wrong.Add(1)
+		a.keeper.config.Logger.Error("a copy is thrown away", "key", a.key, "error", err)
+	} else if err != nil {
+		a.keeper.config.Logger.Info("a copy must be filled again", "key", a.key, "reason", err)
+	}
+	if phase := a.board.Phase(); phase != a.currentPhase() {
+		a.phase.Store(uint32(phase))
+		if phase == copies.Exact {
+			a.hasBeenExact.Store(true)
+		}
+	}
+}
+
+func (a *applier) review() {
+	now := a.keeper.now()
+	a.mutex.Lock()
+	a.enqueue(nil, a.follower.Expire(now, nil))
+	if a.follower.IsStalled(now) {
+		a.isFollowing.Store(false)
+	}
+	a.mutex.Unlock()
+	if a.wish.Load().RingOnly {
+		a.board.Clear()
+	}
+	if !a.charge(a.board.Bytes()) {
+		a.board.Clear()
+	}
+}
+
+// charge has the copy count for its ring and some more memory. If that is too much for the Keeper, it counts only for the ring, and says why.
+func (a *applier) charge(bytes int64) (fits bool) {
+	a.mutex.Lock()
+	ring := int64(max(a.follower.RingBytes(), copies.RingBytes(a.follower.State())))
+	a.mutex.Unlock()
+	inUse, room := a.keeper.config.InUse, a.keeper.config.Memory()
+	total := inUse.Add(ring + bytes - a.charged.Swap(ring+bytes))
+	if bytes == 0 || total <= room {
+		return true
+	}
+	inUse.Add(ring - a.charged.Swap(ring))
+	a.setObstacle(fmt.Errorf("it needs %s of memory, and %s is left for copies",
+		humanize.IBytes(uint64(ring+bytes)), humanize.IBytes(uint64(max(room-total+ring+bytes, 0)))))
+	return false
+}
+
+// close relays every read, in order, before any that comes later.
+func (a *applier) close() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isFollowing.Store(false)
+	for _, b := range a.queue {
+		a.relay(b.reads...)
+	}
+	a.relay(a.follower.ReleaseAll(nil)...)
+	a.queue, a.isClosed = nil, true
+	a.keeper.config.InUse.Add(-a.charged.Swap(0))
+	a.reader.Close()
+}

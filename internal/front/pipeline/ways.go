@@ -1,0 +1,69 @@
+package pipeline
+
+import (
+	"lanternfall.example/tallow/internal/base/broken"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// A partition keeps the order of the commands that it is sent. But a gateway may answer a read from its own copy of a key,
+// and the partition then never sees it. So each command goes one way, which keeps order within itself, and waits for
+// the earlier commands of its partition that go another (F4 in package copies).
+
+// A Way is where a command takes effect. The zero Way is its partition.
+type Way uint32
+
+// mostWritesAhead bounds the writes under way that a read waits for. A deeper pipeline is quicker if all of it goes to the partition.
+const mostWritesAhead = 4
+
+// TakeWay has the latest command, which is a read of some partition, go some way. It reports false if the read must go to its partition.
+// That is so where it would make a pipeline change ways again and again, since each change takes a round trip.
+func (p *Pipeline) TakeWay(c *Command, partition clustermap.PartitionID, way Way) bool {
+	if p.mode != Ordered && c.Since != c.Number { // only its partition knows whether what it follows has been refused
+		return false
+	}
+	writes := 0
+	for earlier := p.open.newest; earlier != nil && p.mode == Ordered; earlier = earlier.older {
+		if earlier.Is(spanning | part) {
+			return false
+		}
+		if earlier.Partition != partition {
+			continue
+		}
+		if earlier.way == way {
+			break
+		}
+		if earlier.Write {
+			writes++
+		}
+		if earlier.state == Waiting || writes > mostWritesAhead {
+			return false
+		}
+	}
+	c.way, c.classes = way, c.classes|anyAside
+	return true
+}
+
+// Way returns the one that the command goes.
+func (c *Command) Way() Way { return c.way }
+
+// findOtherWay returns the latest command that c must wait for on account of its way.
+func (p *Pipeline) findOtherWay(c *Command) *Command {
+	if broken.Rule("F4 commands pass those that go another way") {
+		return nil
+	}
+	for earlier := c.older; earlier != nil; earlier = earlier.older {
+		switch {
+		case earlier.Partition != c.Partition || !earlier.Is(routed) || p.mode != Ordered && !c.Follows(earlier.whole):
+		case earlier.way != c.way:
+			return earlier
+		case p.mode == Ordered && earlier.state == Running:
+			return nil // it has done the rest of the waiting
+		}
+	}
+	return nil
+}
+
+// followsAside reports whether a command of a run may have to wait. Otherwise its client has done all the waiting.
+func (p *Pipeline) followsAside(c *Command) bool {
+	return c.Since != c.Number && (p.open.waiting > 0 || p.open.has(anyAside))
+}
