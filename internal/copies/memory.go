@@ -4,7 +4,7 @@ import "lanternfall.example/tallow/internal/data/changes"
 
 const (
 	// memberBytes is what a set that has just been built takes for a member beside its name.
-	memberBytes = 34
+	memberBytes = 36
 	// A backlog or a ring may take so much, however small its set. That is 0.2 s of a board that takes 200,000 updates a second.
 	leastBytes = 1 << 20
 )
