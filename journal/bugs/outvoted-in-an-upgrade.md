@@ -1,0 +1,10 @@
+# A refilled node of 0.4.0 was outvoted during an upgrade
+
+**Open.** Seen once, in `TestUpgradeRollsAndCanBeUndone` on a busy machine. The cause is not known.
+
+**How it showed.** A node of 0.4.0 was emptied, and filled by snapshots from a primary of this release. Three seconds after its start, an audit found its copy of one partition to differ from the other two. It was replaced, and no client's check failed.
+That partition had provisional pops and scripts that stop the log. The old node may have been its primary by then, since the test moves every partition to it.
+
+**Not reproduced.** About 280 such refills under the test's loads, with audits two to four times a second, found no difference. Some had moves to the old node and back, and some had large writes beside them. Nor did 17 refills within this release, or thousands of audits with either release as the primary.
+
+**Where to look.** The digest covers more than keys: the disk grant, and each open pop's `Work`. A difference in those would be gone soon after. Having each replica keep the snapshot of a disputed audit would tell which part differs.
