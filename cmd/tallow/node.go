@@ -48,6 +48,7 @@ type nodeCommand struct {
 	MaxConnections    int           `group:"Tuning" default:"20000" help:"Most clients served at once."`
 	PlainWriteTimeout time.Duration `group:"Tuning" default:"1.5s" help:"How long a pipeline with a write without a request ID may make no progress, up to 4s. Keep it below the clients' own timeout."`
 	SocketThreads     uint8         `group:"Tuning" placeholder:"N" help:"Threads that serve clients' sockets (default: as many as the load needs and the machine has cores for)."`
+	SimulateLogDelay  time.Duration `group:"Tuning" placeholder:"DURATION" help:"For benchmarks: makes each synced write of the log take this long at the median, as on a slower disk."`
 
 	SlowlogLogSlowerThan uint32 `group:"Tuning" default:"10000" placeholder:"MICROSECONDS" help:"How long a command must hold its partition to enter the slow log (default: 10000)."`
 	SlowlogMaxLen        uint16 `group:"Tuning" default:"128" help:"Entries that the slow log keeps."`
@@ -101,7 +102,7 @@ func (c *nodeCommand) config(logger *slog.Logger) (node.Config, error) {
 	}
 	config.Tuning.DropAfter, config.Tuning.Silence, config.Tuning.Heartbeat = c.DropAfter, c.Silence, c.Heartbeat
 	config.Server.Password, config.Server.Version, config.Server.MaxConnections = string(c.Cluster.Password), version(), c.MaxConnections
-	config.SocketThreads = int(c.SocketThreads)
+	config.SocketThreads, config.SimulatedLogDelay = int(c.SocketThreads), c.SimulateLogDelay
 	config.SlowerThan, config.SlowLogLength = int64(c.SlowlogLogSlowerThan), int64(c.SlowlogMaxLen)
 	if err = errors.Join(err, c.check(config)); err != nil {
 		return config, err
@@ -175,6 +176,8 @@ func (c *nodeCommand) check(config node.Config) error {
 		return fmt.Errorf("--slowlog-max-len must be %d at most", slowlog.LongestLog)
 	case c.PlainWriteTimeout <= 0:
 		return errors.New("--plain-write-timeout must be above 0")
+	case c.SimulateLogDelay < 0 || c.SimulateLogDelay > 100*time.Millisecond:
+		return errors.New("--simulate-log-delay must be from 0 to 100ms")
 	case c.MaxConnections < 1:
 		return errors.New("--max-connections must be at least 1")
 	case config.AuditInterval < time.Second:

@@ -55,6 +55,8 @@ type Config struct {
 	Server conn.Config
 	// SocketThreads, if set, fixes their number, which otherwise follows the load.
 	SocketThreads int
-	Tuning        serve.Tuning
-	Logger        *slog.Logger
+	// SimulatedLogDelay is for benchmarks. See [diskqueue.Queue].
+	SimulatedLogDelay time.Duration
+	Tuning            serve.Tuning
+	Logger            *slog.Logger
 }

@@ -19,10 +19,11 @@ import (
 // core is the Host and the engine. One goroutine, the loop, owns them, so they need no lock
 // and their data stays in one processor's cache. Other goroutines leave events in the inbox.
 type core struct {
-	host    *serve.Host // nil until the node is registered
-	started time.Time
-	busy    time.Duration // in turns
-	output  output
+	host     *serve.Host // nil until the node is registered
+	started  time.Time
+	busy     time.Duration // in turns
+	output   output
+	reporter reporter
 	// full says which partitions want no more requests. Any goroutine may read it.
 	full  [clustermap.SlotCount]atomic.Bool
 	inbox inbox
@@ -157,11 +158,12 @@ func (n *Node) deliver() {
 	out.flushLinks() // before the replies (R19)
 	if n.host != nil {
 		n.host.NoteSent()
+		n.log.Commit() // after the frames, since the backups have further to go
 	}
 	calls.Finish(out.finished)
 	for _, report := range out.reports {
 		report.Passwords, report.Edges = n.config.otherPasswordDigests(), *n.edge.reports.Load()
-		n.session.Report(*report)
+		n.reporter.send(n.session, report)
 	}
 	for _, then := range out.last {
 		then()

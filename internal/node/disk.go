@@ -37,6 +37,10 @@ func (n *Node) diskIsHung() bool {
 
 // openDisk opens the log and the store, and replaces what proves to be damaged.
 func (n *Node) openDisk(ctx context.Context) error {
+	n.disk.Delay = n.config.SimulatedLogDelay
+	if err := n.disk.UseKernel(n.loop); err != nil {
+		n.logger.Info("committing through threads, which is slower", "error", err)
+	}
 	if err := n.openOrMend(ctx, n.openLog, n.replaceLog); err != nil {
 		return err
 	}
@@ -55,7 +59,7 @@ func (n *Node) files() vfs.FS { return n.folder.watch.Wrap(gradual.Wrap(vfs.Defa
 
 func (n *Node) openLog() (err error) {
 	n.log, err = wal.Open(wal.Options{
-		Dir: n.folder.path(logDir), FS: n.files(), Post: n.Post, Fatal: n.fail, OpenFiles: n.config.OpenFiles.Log,
+		Dir: n.folder.path(logDir), FS: n.files(), Queue: &n.disk, Post: n.Post, Fatal: n.fail, OpenFiles: n.config.OpenFiles.Log,
 		Retain: n.config.KeepLog, SegmentSize: min(n.config.KeepLog/4, wal.DefaultSegmentSize),
 		ObserveSync: n.observeSync,
 		Synced: func(mark control.Mark) {

@@ -25,6 +25,7 @@ import (
 	"lanternfall.example/tallow/internal/repl/wal"
 	"lanternfall.example/tallow/internal/serve"
 	"lanternfall.example/tallow/internal/sys/cpu"
+	"lanternfall.example/tallow/internal/sys/diskqueue"
 	"lanternfall.example/tallow/internal/sys/hugepages"
 	"lanternfall.example/tallow/internal/sys/marks"
 )
@@ -43,6 +44,7 @@ type Node struct {
 
 	folder  *folder
 	saved   savedMap
+	disk    diskqueue.Queue
 	log     *wal.Log
 	mark    *marks.Mark
 	store   *values.Store

@@ -61,7 +61,7 @@ func (n *Node) every(ctx context.Context, interval time.Duration, tick func()) {
 
 func (n *Node) tick() {
 	n.checkLinks()
-	n.log.SealIfQuiet(time.Now())
+	n.log.Tick(time.Now())
 	n.host.SetUnreached(n.server.Unreached())
 	n.tickHost(n.diskIsHung())
 	n.host.SetCramped(n.diskIsCramped())

@@ -44,7 +44,7 @@ func (m *syncMeter) take() (mean time.Duration) {
 	return mean
 }
 
-// observeSync runs on the log's goroutine.
+// observeSync runs on any goroutine.
 func (n *Node) observeSync(took time.Duration) {
 	n.syncTimes.Observe(took.Seconds())
 	n.meters.syncs.observe(took)

@@ -19,6 +19,8 @@ type batch struct {
 	data    []byte
 }
 
+func (b *batch) end() int { return b.offset + len(b.data) }
+
 // Append implements [replica.Log].
 func (l *Log) Append(p clustermap.PartitionID, prev clustermap.Epoch, entries []replog.Entry) {
 	l.mutex.Lock()
@@ -90,17 +92,6 @@ func (l *Log) addStoreStamp(b *batch) {
 	start := b.begin(kindStore, 0)
 	b.data = wire.AppendUint(b.data, l.store.Run, l.store.Flush)
 	l.finish(b, start)
-}
-
-// Sync implements [replica.Log].
-func (l *Log) Sync() {
-	l.mutex.Lock()
-	l.wanted = l.mark
-	gathered := len(l.pending) > 0
-	l.mutex.Unlock()
-	if gathered {
-		l.wakeSyncer.Ring()
-	}
 }
 
 // capacity is the room that a segment's file is made with. A large record, or [Log.segmentRoom], makes it grow.
@@ -193,7 +184,6 @@ func (l *Log) finish(b *batch, start int) {
 	r := record(b.data[start-b.offset:])
 	r.setLength()
 	b.segment.size += len(r)
-	l.pendingBytes += int64(len(r))
 	l.appendedBytes += int64(len(r))
 	l.mark = b.segment.markAt(b.segment.size)
 }

@@ -215,8 +215,9 @@ func (w *workload) runUntilCrash(t *testing.T, doomed *doomedDisk) {
 			w.step(l)
 		}
 		if err = l.trySync(); err == nil && len(w.states)%3 == 0 {
-			l.SealIfQuiet(time.Time{})
-			l.SealIfQuiet(time.Time{}.Add(sealAfter))
+			l.Tick(time.Time{})
+			l.Tick(time.Time{}.Add(sealAfter))
+			l.Commit()
 		}
 	}
 	if l.Log != nil {

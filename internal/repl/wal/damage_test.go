@@ -90,6 +90,7 @@ func TestFlippedBitInTheLastWriteIsNoTear(t *testing.T) {
 	l.write(0, 1, 2, 20)
 	start := l.segments[0].size
 	l.write(0, 3, 3, 100)
+	l.awaitRow()
 	for bit := start * 8; bit < l.segments[0].size*8; bit++ {
 		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
 		eraseCopies(crashed, l.segments[0])
@@ -113,6 +114,7 @@ func TestWriteThatLacksASectorIsATear(t *testing.T) {
 		l := mustOpen(t, smallOptions(disk))
 		l.write(0, 1, 1, 10)
 		l.write(0, 2, 2, size)
+		l.awaitRow()
 		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
 		eraseCopies(crashed, l.segments[0])
 		overwrite(crashed, l.segments[0], sectorSize, make([]byte, sectorSize))
@@ -125,9 +127,10 @@ func TestWriteThatLacksASectorIsATear(t *testing.T) {
 
 func (l *testLog) seal() {
 	now := time.Now()
-	l.SealIfQuiet(now)
-	l.SealIfQuiet(now.Add(sealAfter))
+	l.Tick(now)
+	l.Tick(now.Add(sealAfter))
 	l.sync()
+	l.awaitScribe()
 }
 
 func TestLossOfASealedBlockIsNoTear(t *testing.T) {
@@ -151,6 +154,7 @@ func TestLaterWritesSpareSealedRecords(t *testing.T) {
 	l.seal()
 	written := l.segments[0].size / blockSize * blockSize
 	l.write(0, 6, 6, 100)
+	l.awaitRow()
 	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
 	eraseCopies(crashed, l.segments[0])
 	overwrite(crashed, l.segments[0], written, bytes.Repeat([]byte{0x55}, blockSize))
@@ -188,6 +192,7 @@ func TestFlippedBitIsFoundByARead(t *testing.T) {
 		l.write(0, 1, 1, 100)
 		start := l.segments[0].size + headerSize
 		l.write(0, 2, 2, 100)
+		l.seal() // reads go to the row only for its whole blocks
 		flipBit(disk, l.segments[0], start+bit/8, bit%8)
 		l.Read(0, 2, 1<<20, func([]replog.Entry) { l.fatal <- errors.New("the read succeeded") })
 		if err := <-l.fatal; !errors.Is(err, ErrCorrupt) {
@@ -227,6 +232,7 @@ func TestRecordBeyondATearNeverReturns(t *testing.T) {
 	twoRecords[1].Epoch = 2
 	l.Append(0, 1, twoRecords)
 	l.sync()
+	l.awaitRow()
 	disk = disk.CrashClone(vfs.CrashCloneCfg{})
 	eraseCopies(disk, l.segments[0])
 	overwrite(disk, l.segments[0], torn, make([]byte, headerSize))

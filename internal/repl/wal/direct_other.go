@@ -4,8 +4,5 @@ package wal
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// directIO does nothing outside Linux.
-type directIO struct{}
-
-// Apply implements vfs.OpenOption.
-func (directIO) Apply(vfs.File) {}
+// bypassCache does nothing outside Linux.
+func bypassCache(vfs.File) (done bool) { return false }

@@ -83,11 +83,12 @@ type file struct {
 	// writer bypasses the page cache. reader goes through it, so that partitions
 	// that catch up over the same stretch read it from the disk once.
 	writer, reader vfs.File
-	written        int // bytes that the file held when it was last measured or filled
-	reserved       int // bytes that can be written without running out of space
+	direct         bool // the file system lets writer do so
+	written        int  // bytes that the file held when it was last measured or filled
+	reserved       int  // bytes that can be written without running out of space
 }
 
-// folder is the log's directory. Open and then the janitor use it; the syncer only calls reserve.
+// folder is the log's directory. Open and then the janitor use it; the scribe only calls reserve.
 type folder struct {
 	fs     vfs.FS
 	path   string
@@ -158,7 +159,7 @@ func (d *folder) openAll() ([]*file, error) {
 // open opens a file, or creates it.
 func (d *folder) open(name string) (*file, error) {
 	path := d.fs.PathJoin(d.path, name)
-	writer, err := d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified, directIO{})
+	writer, err := d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
@@ -170,7 +171,7 @@ func (d *folder) open(name string) (*file, error) {
 	if err != nil {
 		return nil, errors.Join(err, writer.Close())
 	}
-	f := &file{name: name, writer: writer, reader: reader, written: int(info.Size()), reserved: int(info.Size())}
+	f := &file{name: name, writer: writer, reader: reader, direct: bypassCache(writer), written: int(info.Size()), reserved: int(info.Size())}
 	d.files[f] = struct{}{}
 	d.bytes.Add(info.Size())
 	return f, nil
@@ -217,6 +218,8 @@ func isDiskFull(err error) bool {
 }
 
 func roundUp(size int) int { return (size + blockSize - 1) &^ (blockSize - 1) }
+
+func roundDown(size int) int { return size &^ (blockSize - 1) }
 
 func alignedBuffer(size int) []byte {
 	buffer := make([]byte, size+blockSize)

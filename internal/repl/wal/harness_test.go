@@ -35,6 +35,7 @@ func tryOpen(t testing.TB, options Options) (*testLog, error) {
 		l.core.Lock()
 		defer l.core.Unlock()
 		f()
+		l.Commit()
 	}
 	observe := options.Synced
 	options.Synced = func(mark control.Mark) {
@@ -49,6 +50,29 @@ func tryOpen(t testing.TB, options Options) (*testLog, error) {
 		t.Cleanup(func() { _ = l.Close() })
 	}
 	return l, err
+}
+
+// Sync is followed by Commit, as at the end of a node's turn.
+func (l *testLog) Sync() {
+	l.Log.Sync()
+	l.Commit()
+}
+
+// awaitRow has the row take all that is durable, as it does within a moment in a node.
+func (l *testLog) awaitRow() {
+	l.mutex.Lock()
+	l.wantedInRow = l.durable
+	l.mutex.Unlock()
+	l.wakeScribe.raise()
+	l.awaitScribe()
+}
+
+func (l *testLog) awaitScribe() {
+	eventually(l.t, "the scribe is idle", func() bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return l.failure != nil || l.scribeBegan.IsZero() && !l.rowIsDue() && !l.needsRowFirst()
+	})
 }
 
 func smallOptions(fs vfs.FS) Options {
@@ -136,7 +160,7 @@ func entry(seq clustermap.Seq, size int) []replog.Entry {
 	return []replog.Entry{{Position: clustermap.Position{Epoch: 1, Seq: seq}, Payload: payload}}
 }
 
-func eventually(t *testing.T, what string, condition func() bool) {
+func eventually(t testing.TB, what string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(patience); !condition(); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {

@@ -18,9 +18,9 @@ type segmentNumber uint32
 // segment is the part of the log that one file holds.
 type segment struct {
 	number  segmentNumber
-	file    *file // nil until the syncer first writes to it
+	file    *file // nil until its first commit is durable
 	size    int   // the end of its last record
-	room    int   // where its records must end, and its slots begin
+	room    int   // where its records must end, and its ring begins
 	ended   bool  // it has its end record
 	touched []*partition
 	// wasReleased says that no partition needed it when they were last asked.

@@ -105,7 +105,7 @@ func (j *janitor) readyFile() (*file, error) {
 		j.free = append(j.free, f)
 	}
 	slices.SortFunc(j.free, func(a, b *file) int { return a.reserved - b.reserved })
-	f, size := j.free[len(j.free)-1], j.log.withSlots(j.log.capacity(j.next))
+	f, size := j.free[len(j.free)-1], withRing(j.log.capacity(j.next))
 	err := folder.reserve(f, size)
 	for isDiskFull(err) && len(j.free) > 1 {
 		if err := folder.remove(j.free[0]); err != nil {
@@ -174,7 +174,7 @@ func (j *janitor) trimOne(desperate bool) (trimmed bool, err error) {
 
 // recycle keeps a file that is out of the chain for reuse, or deletes it.
 func (j *janitor) recycle(f *file) error {
-	if len(j.free) >= maxFreeFiles || len(j.free) > 0 && j.log.frugal.Load() || f.reserved > j.log.withSlots(roundUp(int(j.log.options.SegmentSize))) {
+	if len(j.free) >= maxFreeFiles || len(j.free) > 0 && j.log.frugal.Load() || f.reserved > withRing(roundUp(int(j.log.options.SegmentSize))) {
 		return j.log.folder.remove(f)
 	}
 	j.free = append(j.free, f)

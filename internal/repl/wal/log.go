@@ -1,14 +1,16 @@
 // Package wal is a node's write-ahead log, shared by all its partitions so that
-// one fsync commits for all of them.
+// one synced write commits for all of them.
 //
-// Three parties share a [Log], under a mutex that is never held during I/O:
+// The log is a chain of files, each with a row of records and a ring for copies of the newest. Three parties share
+// a [Log], under a mutex that is never held during I/O:
 //
-//   - The node's core adds records to a buffer and to the index (append.go, index.go).
-//   - The syncer writes and syncs whatever has gathered, when the core asks (syncer.go).
+//   - The node's core adds records to a buffer and to the index (append.go, index.go). It commits what has gathered
+//     by starting one write to the ring, and may have several in flight (commit.go, ring.go, pace.go).
+//   - The scribe writes the rows, mostly behind the commits and many at a time (scribe.go).
 //   - The janitor trims old segments and readies the next ones, so that a commit
 //     only ever overwrites blocks that the file system has already placed (janitor.go).
 //
-// record.go has the bytes, files.go the file names, and recover.go and tail.go the way
+// record.go has the bytes, files.go the file names, and recover.go and resume.go the way
 // back from a crash. docs/formats.md describes the format.
 package wal
 
@@ -25,7 +27,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/repl/replica"
-	"lanternfall.example/tallow/internal/sys/wait"
+	"lanternfall.example/tallow/internal/sys/diskqueue"
 )
 
 // Defaults for the sizes in [Options].
@@ -45,12 +47,20 @@ var (
 	ErrFormat = errors.New("log has an unknown format")
 )
 
+// Queue is the part of [diskqueue.Queue] that a Log uses.
+type Queue interface {
+	Submit(write *diskqueue.Write)
+	Do(file diskqueue.File, write func() error) error
+}
+
 // Options configure a Log. Dir, Post, Synced and Fatal are required.
 type Options struct {
 	// Dir is a folder for the log alone. Open creates it if need be.
 	Dir string
 	// FS defaults to the real file system.
 	FS vfs.FS
+	// Queue makes the writes. By default the log has one of its own.
+	Queue Queue
 
 	// SegmentSize is the size that files reach once the log has seen some use.
 	SegmentSize int64
@@ -66,45 +76,58 @@ type Options struct {
 	Post func(func())
 	// Synced is called on the core when all changes up to a mark are durable.
 	Synced func(control.Mark)
-	// Fatal is called at most once, off the core, when a write, sync or read has
+	// Fatal is called at most once, on any goroutine, when a write, sync or read has
 	// failed. The log then never syncs again: after a failed fsync, the next one
 	// can succeed without the data being on disk. Fatal must not wait for Close.
 	Fatal func(error)
-	// ObserveSync, if set, is told off the core how long each write and sync took.
+	// ObserveSync, if set, is told on any goroutine how long each write and sync took.
 	ObserveSync func(time.Duration)
 }
 
-// Log implements [replica.Log]. Its methods are safe on any goroutine, and only Close blocks.
+// Log implements [replica.Log]. Its methods are safe on any goroutine, and only Close waits for the disk.
 type Log struct {
 	options Options
 	folder  *folder
 	lock    io.Closer
 
-	wakeSyncer  *wait.Bell
+	report      func() // tells the core how far the log is durable
+	wakeScribe  signal
+	progress    signal // a write has ended, or the log has failed
 	wakeJanitor signal
 	spares      chan *file    // readied by the janitor for the next segments, in order
 	readSlots   chan struct{} // bounds concurrent reads
-	closing     chan struct{}
+	stop        chan struct{}
 	workers     sync.WaitGroup
 
-	mutex         sync.Mutex
-	index         index
-	segments      []*segment // oldest first; records go to the last
-	mapVersion    clustermap.Version
-	store         StoreStamp
-	mark          control.Mark // the end of the last record
-	wanted        control.Mark // how far a sync has been asked for
-	durable       control.Mark
-	pending       []*batch // not yet taken by the syncer
-	idleBatches   []*batch
-	pendingBytes  int64
-	appendedBytes int64
-	quiet         quiet
-	syncStarted   time.Time // zero while the syncer has nothing in hand
-	diskFull      bool
-	frugal        atomic.Bool
-	closed        bool
-	failure       error
+	mutex       sync.Mutex
+	index       index
+	segments    []*segment // oldest first; records go to the last
+	mapVersion  clustermap.Version
+	store       StoreStamp
+	mark        control.Mark // the end of the last record
+	wanted      control.Mark // how far a sync has been asked for
+	begun       control.Mark // how far commits have begun
+	durable     control.Mark
+	pending     []*batch // not yet taken for a write
+	idleBatches []*batch
+	quiet       quiet
+	diskFull    bool
+	frugal      atomic.Bool
+	closed      bool
+	failure     error
+	// These count the records' bytes since Open: all, those that have left pending, and those that are durable.
+	appendedBytes, takenBytes, durableBytes int64
+
+	tail      tail
+	commits   [diskqueue.Depth]commit
+	inFlight  int
+	lastEnded time.Time
+	pace      pace
+	// wantedInRow is how far the row should reach, as soon as that is durable.
+	wantedInRow  control.Mark
+	rowLagsSince time.Time
+	scribeBegan  time.Time // zero while the scribe has nothing in hand
+	writingAhead bool      // no commit may start until it is done
 
 	recovered map[clustermap.PartitionID]replica.History
 	lastTime  int64
@@ -123,42 +146,70 @@ func Open(options Options) (*Log, error) {
 	options.Retain = cmp.Or(options.Retain, DefaultRetain)
 	options.HardLimit = cmp.Or(options.HardLimit, DefaultHardLimit)
 	options.OpenFiles = cmp.Or(options.OpenFiles, defaultOpenFiles)
+	options.Queue = cmp.Or[Queue](options.Queue, new(diskqueue.Queue))
+	if options.ObserveSync == nil {
+		options.ObserveSync = func(time.Duration) {}
+	}
 	l := &Log{
 		options:     options,
-		wakeSyncer:  wait.NewBell(),
+		wakeScribe:  make(signal, 1),
+		progress:    make(signal, 1),
 		wakeJanitor: make(signal, 1),
 		spares:      make(chan *file, maxSpares),
 		readSlots:   make(chan struct{}, maxReads),
-		closing:     make(chan struct{}),
+		stop:        make(chan struct{}),
 	}
+	l.report = func() { options.Synced(l.Durable()) }
 	var err error
 	if l.folder, l.lock, err = openFolder(options.FS, options.Dir); err != nil {
 		return nil, err
 	}
-	syncer := newSyncer(l)
-	janitor, err := l.recover(syncer)
+	scribe := &scribe{log: l, staging: alignedBuffer(writeSize)}
+	janitor, err := l.recover(scribe)
 	if err != nil {
 		return nil, errors.Join(err, l.folder.close(), l.lock.Close())
 	}
-	l.workers.Go(func() { l.fail(syncer.run()) })
-	l.workers.Go(func() { l.fail(janitor.run(syncer.stopped)) })
+	l.workers.Go(func() { l.fail(scribe.run(l.stop)) })
+	l.workers.Go(func() { l.fail(janitor.run(l.stop)) })
 	return l, nil
 }
 
 // Close syncs what is pending, unless the disk is full, and closes the files.
-// It must not be called on the core, since it waits for calls to Post.
+// It must not be called on the core, since it waits for that.
 func (l *Log) Close() error {
 	l.mutex.Lock()
-	if l.closed {
-		l.mutex.Unlock()
-		return nil
-	}
+	wasClosed := l.closed
 	l.closed = true
 	l.mutex.Unlock()
-	close(l.closing)
-	l.wakeSyncer.Ring()
+	if wasClosed {
+		return nil
+	}
+	l.commitAll()
+	// The log ends with a fence, so that later damage to its last write is not taken for a tear.
+	l.mutex.Lock()
+	if l.appendedBytes > 0 && !l.lastSegment().ended {
+		l.openBatch()
+	}
+	l.wantedInRow = l.mark
+	l.mutex.Unlock()
+	l.wakeScribe.raise()
+	l.commitAll()
+	close(l.stop)
 	l.workers.Wait()
 	return errors.Join(l.failure, l.folder.close(), l.lock.Close())
+}
+
+// commitAll returns once no commit is in flight, and nothing is left to write or the log has failed.
+func (l *Log) commitAll() {
+	for l.Sync(); ; <-l.progress {
+		l.Commit()
+		l.mutex.Lock()
+		ended := l.inFlight == 0 && (l.failure != nil || l.durable >= l.wanted && !l.rowIsDue())
+		l.mutex.Unlock()
+		if ended {
+			return
+		}
+	}
 }
 
 func (l *Log) fail(err error) {
@@ -173,6 +224,7 @@ func (l *Log) fail(err error) {
 	l.mutex.Unlock()
 	if first {
 		l.options.Fatal(err)
+		l.progress.raise()
 	}
 }
 
@@ -254,7 +306,7 @@ func (l *Log) Release(p clustermap.PartitionID, flushed, keep clustermap.Seq) {
 
 // Stats is the log's state at one moment.
 type Stats struct {
-	// SyncingFor is how long the current write and sync has taken so far; zero if there is none.
+	// SyncingFor is how long the oldest write and sync under way has taken so far; zero if there is none.
 	SyncingFor time.Duration
 	// PendingBytes are in memory and not yet durable. The log never refuses a
 	// change, so the node must hold writes back when this is large.
@@ -275,11 +327,11 @@ func (l *Log) Stats() Stats {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	stats := Stats{
-		PendingBytes: l.pendingBytes, AppendedBytes: l.appendedBytes,
+		PendingBytes: l.appendedBytes - l.durableBytes, AppendedBytes: l.appendedBytes,
 		DiskBytes: l.folder.bytes.Load(), Segments: len(l.segments), DiskFull: l.diskFull,
 	}
-	if !l.syncStarted.IsZero() {
-		stats.SyncingFor = time.Since(l.syncStarted)
+	if began := l.waitingSince(); !began.IsZero() {
+		stats.SyncingFor = time.Since(began)
 	}
 	return stats
 }

@@ -33,7 +33,7 @@ func (l *Log) Read(p clustermap.PartitionID, seq clustermap.Seq, maxBytes int, d
 	for _, planned := range plan {
 		planned.segment.readers.Add(1)
 	}
-	r := reading{partition: p, next: seq, room: max(maxBytes, 1), durable: l.durable}
+	r := reading{log: l, partition: p, next: seq, room: max(maxBytes, 1), durable: l.durable}
 	l.workers.Go(func() {
 		l.readSlots <- struct{}{}
 		err := r.follow(plan)
@@ -76,6 +76,7 @@ func (l *Log) planRead(p *partition, seq clustermap.Seq) []run {
 
 // reading gathers one partition's entries from extents that it shares with others.
 type reading struct {
+	log       *Log
 	partition clustermap.PartitionID
 	next      clustermap.Seq
 	room      int
@@ -118,13 +119,28 @@ func (r *reading) readExtent(in *run, e extent) error {
 		r.buffer = make([]byte, max(length, min(2*cap(r.buffer), maxExtent)))
 	}
 	r.buffer = r.buffer[:length]
-	if count, err := s.file.reader.ReadAt(r.buffer, int64(start)); count < length {
-		return fmt.Errorf("read log segment %d: %w", s.number, err)
+	if fromRow := r.log.readTail(s, start, r.buffer); len(fromRow) > 0 {
+		if count, err := s.file.reader.ReadAt(fromRow, int64(start)); count < len(fromRow) {
+			return fmt.Errorf("read log segment %d: %w", s.number, err)
+		}
 	}
 	if !r.scan(in, start, r.buffer) {
 		return fmt.Errorf("%w: segment %d, between offsets %d and %d", ErrCorrupt, s.number, start, start+length)
 	}
 	return nil
+}
+
+// readTail fills the end of a buffer for an offset of a segment, as far as its row may lack that, and returns the rest.
+func (l *Log) readTail(s *segment, offset int, buffer []byte) (fromRow []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	t := &l.tail
+	if s != t.segment || offset+len(buffer) <= t.base {
+		return buffer
+	}
+	from := max(offset, t.base)
+	copy(buffer[from-offset:], t.data[from-t.base:])
+	return buffer[:from-offset]
 }
 
 // scan takes a run's entries from the data at an offset of its segment, and reports whether the data was sound.

@@ -29,7 +29,7 @@ const (
 	// kindCheckpoint opens a segment: the map version, then (partition, number of
 	// the last segment that changed it) for each partition that has entries.
 	kindCheckpoint recordKind = 1 + iota
-	// kindFence opens every later write, and has no body. It is written only once
+	// kindFence opens every later write, and has no body. It reaches the row only once
 	// all before it is durable, so a bad record before a good fence is corruption,
 	// and one with no fence after it is a torn write.
 	kindFence
@@ -46,7 +46,7 @@ const (
 	kindStore
 	// kindSeal starts a block, and says at what offset the records before it end. See seal.go.
 	kindSeal
-	// kindCopy: the offset of a block, then the segment's bytes from there. It lies apart from the row. See tail.go.
+	// kindCopy: the offset of a block, then the segment's bytes from there. It lies apart from the row. See ring.go.
 	kindCopy
 )
 

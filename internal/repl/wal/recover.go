@@ -11,7 +11,7 @@ import (
 )
 
 // recover rebuilds the index from the files. It changes them only after all have proved sound.
-func (l *Log) recover(syncer *syncer) (*janitor, error) {
+func (l *Log) recover(scribe *scribe) (*janitor, error) {
 	files, err := l.folder.openAll()
 	if err != nil {
 		return nil, err
@@ -34,17 +34,17 @@ func (l *Log) recover(syncer *syncer) (*janitor, error) {
 	if err := l.folder.handle.Sync(); err != nil {
 		return nil, err
 	}
-	if err := syncer.writeMends(mends); err != nil {
+	if err := scribe.writeMends(mends); err != nil {
 		return nil, fmt.Errorf("mend the log: %w", err)
 	}
 	janitor := &janitor{log: l, next: 1}
 	if len(l.segments) > 0 {
 		last := l.lastSegment()
-		if err := syncer.resume(last, lastData); err != nil {
+		if err := scribe.resume(last, lastData); err != nil {
 			return nil, fmt.Errorf("resume log segment %d: %w", last.number, err)
 		}
 		l.mark = last.markAt(last.size)
-		l.durable = l.mark
+		l.begun, l.durable = l.mark, l.mark
 		janitor.next = last.number + 1
 	}
 	// Spares lose their names, and so their salts, since one may hold part of a
@@ -97,8 +97,8 @@ func (l *Log) replayChain(chain []*file) (lastData []byte, mends []mend, err err
 			return nil, nil, err
 		}
 		var vouched int
+		var found []mend
 		if !s.ended {
-			var found []mend
 			found, vouched = applyCopies(f, data, s.size)
 			mends = append(mends, found...)
 			if err := l.replaySegment(s, data); err != nil {
@@ -108,7 +108,8 @@ func (l *Log) replayChain(chain []*file) (lastData []byte, mends []mend, err err
 		switch {
 		case s.size < vouched || !s.ended && hasFence(data, f.salt, s.size):
 			return nil, nil, fmt.Errorf("%w: %q has a bad record at offset %d, before synced ones", ErrCorrupt, f.name, s.size)
-		case !s.ended && s.size > 0 && isNearMiss(data, f.salt, s.size): // a spare's old records would come near by chance
+		// What a file held before would come near by chance. That is all there is in a spare, or after a row that lags.
+		case !s.ended && s.size > 0 && found == nil && isNearMiss(data, f.salt, s.size):
 			return nil, nil, fmt.Errorf("%w: %q has a flipped bit or byte in the record at offset %d", ErrCorrupt, f.name, s.size)
 		case open && s.size > 0:
 			return nil, nil, fmt.Errorf("%w: a segment before %q is cut short", ErrCorrupt, f.name)

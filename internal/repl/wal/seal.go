@@ -8,10 +8,13 @@ import (
 )
 
 // A log that has fallen quiet is sealed: it goes on in a new block, with a fence. Damage to its last write then shows
-// even if it takes that write's copy too (tail.go). Sealing every write would take a block for each.
+// even if it takes all its copies too (ring.go). Sealing every write would take a block for each.
 
 // sealAfter keeps the gaps that seals leave to 40 KiB a second.
 const sealAfter = 100 * time.Millisecond
+
+// longestRowLag leaves time for a seal, so that a lone write and its seal reach the row together.
+const longestRowLag = 2 * sealAfter
 
 // quiet follows how long the log has ended at one mark.
 type quiet struct {
@@ -20,16 +23,24 @@ type quiet struct {
 	sealed bool
 }
 
-// SealIfQuiet should be called several times a second.
-func (l *Log) SealIfQuiet(now time.Time) {
-	if l.addSeal(now) {
-		l.Sync()
+// Tick seals the log if it is quiet, and keeps the row from lagging for long. It should be called several times a second.
+func (l *Log) Tick(now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// The copies of a commit lie side by side, so only the row keeps it safe from wide damage.
+	switch {
+	case l.addSeal(now):
+		l.wanted, l.wantedInRow, l.rowLagsSince = l.mark, l.mark, time.Time{}
+	case l.tail.inRow == l.tail.safe:
+	case l.rowLagsSince.IsZero():
+		l.rowLagsSince = now
+	case now.Sub(l.rowLagsSince) >= longestRowLag:
+		l.wantedInRow = max(l.wantedInRow, l.durable)
+		l.wakeScribe.raise()
 	}
 }
 
 func (l *Log) addSeal(now time.Time) (added bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	if l.quiet.mark != l.mark {
 		l.quiet = quiet{mark: l.mark, since: now}
 	}

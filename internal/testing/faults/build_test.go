@@ -3,10 +3,13 @@ package faults
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -39,20 +42,35 @@ var panicSites = map[*regexp.Regexp]string{
 	regexp.MustCompile(`func describeMembers\(.*\{`):                          "inject.MayPanic(inject.Lookahead, access.Key);",
 }
 
+// replacements has code that package inject stands in for, and what takes its place.
+var replacements = map[string]string{
+	"time.Now()":          "inject.Skew(time.Now())",
+	"renameio.WriteFile(": "inject.WhenWritable(renameio.WriteFile)(",
+	// The kernel's writes to the log bypass the file system that inject wraps.
+	"(q *Queue) Submit(w *Write) {": "(q *Queue) Submit(w *Write) { inject.AwaitThaw();",
+	"f.errorOf(e.result)":           "f.errorOf(inject.WriteResult(e.result))",
+	"w.Done(err)":                   "inject.WhenSynced(w.Done)(err)",
+}
+
 func writeOverlay(root, dir string) (flags []string, err error) {
 	const listSources = `{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
 	sources, err := exec.Command("go", "list", "-C", root, "-deps", "-f", listSources, "./cmd/tallow").Output()
 	if err != nil {
 		return nil, err
 	}
-	replaced := map[string]string{}
+	replaced, unused := map[string]string{}, maps.Clone(replacements)
 	for path := range strings.FieldsFuncSeq(string(sources), func(r rune) bool { return r == '\n' }) {
 		source, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
 		}
-		edited := bytes.ReplaceAll(source, []byte("time.Now()"), []byte("inject.Skew(time.Now())"))
-		edited = bytes.ReplaceAll(edited, []byte("renameio.WriteFile("), []byte("inject.WhenWritable(renameio.WriteFile)("))
+		edited := source
+		for code, replacement := range replacements {
+			if bytes.Contains(edited, []byte(code)) {
+				edited = bytes.ReplaceAll(edited, []byte(code), []byte(replacement))
+				delete(unused, code)
+			}
+		}
 		for header, hook := range panicSites {
 			edited = header.ReplaceAll(edited, []byte("$0 "+hook))
 		}
@@ -67,6 +85,9 @@ func writeOverlay(root, dir string) (flags []string, err error) {
 		if err := os.WriteFile(replaced[path], append(edited, "\nvar _ = inject.Skew\n"...), 0o600); err != nil {
 			return nil, err
 		}
+	}
+	if len(unused) > 0 && runtime.GOOS == "linux" {
+		return nil, fmt.Errorf("no source has the code for these faults: %v", unused)
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replaced})
 	if err != nil {

@@ -144,6 +144,19 @@ func TestPrimaryWithAStalledSyncIsReplaced(t *testing.T) {
 	})
 }
 
+// The core itself then waits for the disk, so another goroutine must speak for the node.
+func TestPrimaryOnAFrozenFileSystemIsReplacedAndNamed(t *testing.T) {
+	scenario(t, testcluster.Options{}, func(r *rig) {
+		primary := r.Primary(board)
+		r.inject(primary, inject.Faults{LogFrozen: true})
+		r.Primary(board, primary)
+		r.awaitHungDisk(primary)
+		r.update(1000)
+		r.mend()
+		r.expectBoardOnEveryReplica(1000)
+	})
+}
+
 // The log still syncs, so the node could go on committing until the store's buffers were full.
 func TestPrimaryWithAHungStoreIsReplaced(t *testing.T) {
 	scenario(t, testcluster.Options{}, func(r *rig) {

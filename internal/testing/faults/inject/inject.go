@@ -43,6 +43,8 @@ type Faults struct {
 	LogSyncStalls bool
 	// StoreSyncStalls spares the log's syncs, and ReadStalls makes every read of the store wait.
 	StoreSyncStalls, ReadStalls bool
+	// LogFrozen makes the start of a write to the log block, as on a frozen file system.
+	LogFrozen bool
 	// SyncDelay is added to every fsync.
 	SyncDelay time.Duration
 	// JobSyncStalls holds only the tables of streamed results and of copies.

@@ -116,7 +116,7 @@ func TestLossOfAnyBlockJustAfterASyncIsNoTear(t *testing.T) {
 		l.write(0, 1, 3, 100)
 		l.write(0, 4, 4, size)
 		last := l.lastSegment()
-		for offset := 0; offset < l.withSlots(last.room); offset += blockSize {
+		for offset := 0; offset < withRing(last.room); offset += blockSize {
 			crashed := disk.CrashClone(vfs.CrashCloneCfg{})
 			overwrite(crashed, last, offset, make([]byte, blockSize))
 			again, err := tryOpen(t, keepingAll(crashed))

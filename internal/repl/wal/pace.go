@@ -1,0 +1,40 @@
+package wal
+
+import (
+	"cmp"
+	"time"
+
+	"lanternfall.example/tallow/internal/sys/diskqueue"
+)
+
+// A commit that waits for the one in flight ends, on average, after one and a half lone writes. So it starts at once only
+// while writes that overlap have been quicker than that. On a disk that is at its limit of operations or of bandwidth
+// they are not, since they queue, and the log then makes one at a time.
+
+const (
+	breakEven = 1.5
+	// A mean covers about meanOver writes. One counts as longestSample times the mean at most.
+	meanOver, longestSample = 16, 4
+	// Each write moves the means for deeper overlaps this share of the way back, so that they are tried again.
+	retryShare = 1.0 / 256
+)
+
+// pace decides how many commits may be in flight.
+type pace struct {
+	// took has the mean time of a write, by how many were in flight when it began. It is zero until there has been one.
+	took [diskqueue.Depth]float64
+}
+
+func (p *pace) allows(inFlight int) bool {
+	return inFlight < len(p.took) && p.took[inFlight] <= breakEven*p.took[0]
+}
+
+func (p *pace) observe(overlapped int, took time.Duration) {
+	mean := cmp.Or(p.took[overlapped], float64(took))
+	mean += (min(float64(took), longestSample*mean) - mean) / meanOver
+	p.took[overlapped] = mean
+	p.took[0] = min(p.took[0], mean) // a busy log seldom makes a lone write, and none would be slower
+	for deeper := overlapped + 1; deeper < len(p.took); deeper++ {
+		p.took[deeper] -= retryShare * max(p.took[deeper]-p.took[0], 0)
+	}
+}
