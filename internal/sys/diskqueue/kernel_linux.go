@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -37,134 +39,140 @@ type kernel struct {
 	queue   *Queue
 	context uintptr
 	ended   int // an eventfd
-	slots   [Depth]slot
-	idle    chan *slot
-	events  [Depth]event // belongs to the loop
+	timer   int // serves Queue.Delay. One of Go's would add up to a millisecond, and wake other threads.
+
+	mutex  sync.Mutex // never held by a call that can block
+	slots  [Depth]slot
+	events [Depth]event
 }
 
 // A slot holds a write that the kernel has, and so keeps its memory alive.
 type slot struct {
+	write    *Write // nil while the slot is idle
 	request  request
 	requests [1]*request
-	// flying passes the write to the loop.
-	flying chan flight
-	// timer and held serve Queue.Delay.
-	timer int
-	held  flight
+	// A write that has ended is held until the simulated disk would have made it.
+	held     bool
+	heldUpTo time.Time
 }
 
-type flight struct {
-	*Write
-	earliestEnd time.Time
-}
-
-// UseKernel has the kernel make the writes that it can, and loop find their ends. It must come
-// before the first write, and what it sets up lasts as long as the process. After an error the Queue works as before.
+// UseKernel has the kernel make the writes that it can, and loop reap them. It must come before
+// the first write, and what it sets up lasts as long as the process. After an error the Queue works as before.
 func (q *Queue) UseKernel(loop *wait.Loop) (err error) {
-	k := &kernel{queue: q, idle: make(chan *slot, Depth)}
+	k := &kernel{queue: q}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, Depth, uintptr(unsafe.Pointer(&k.context)), 0); errno != 0 {
 		return fmt.Errorf("set up asynchronous I/O: %w", errno)
 	}
-	if k.ended, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
-		return fmt.Errorf("make an eventfd: %w", err)
-	}
-	for i := range k.slots {
-		s := &k.slots[i]
-		s.request = request{
-			tag: uint64(i), operation: writeOperation, writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT,
-			flags: signalsEventfd, eventfd: uint32(k.ended),
+	watch := func(fd int, err error) (int, error) {
+		if err != nil {
+			return 0, fmt.Errorf("make a descriptor for asynchronous I/O: %w", err)
 		}
-		s.requests[0], s.flying = &s.request, make(chan flight, 1)
-		if q.Delay > 0 {
-			if err := k.watchTimer(s, loop); err != nil {
-				return err
-			}
-		}
-		k.idle <- s
+		return fd, loop.Watch(int32(fd), func() {
+			raw.Expired(uintptr(fd)) // an eventfd is reset as a timer is
+			k.reap()
+		})
 	}
-	if err = loop.Watch(int32(k.ended), k.reap); err == nil {
+	if k.ended, err = watch(unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)); err == nil && q.Delay > 0 {
+		k.timer, err = watch(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK))
+	}
+	if err == nil {
 		q.kernel = k
 	}
 	return err
 }
 
 func (k *kernel) submit(w *Write) (taken bool) {
-	s, f := <-k.idle, flight{Write: w}
-	if k.queue.Delay > 0 {
-		f.earliestEnd = k.queue.simulatedEnd()
-	}
-	r := &s.request
-	r.file, r.offset = uint32(w.File.Fd()), w.Offset
-	r.address, r.length = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(w.Data)))), uint64(len(w.Data))
-	s.flying <- f
+	s := k.occupy(w)
 	// The scheduler is told of this call, so that the node's other goroutines go on if it blocks.
 	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, k.context, 1, uintptr(unsafe.Pointer(&s.requests)))
 	if errno != 0 {
-		<-s.flying
-		k.idle <- s
+		k.mutex.Lock()
+		defer k.mutex.Unlock()
+		s.write = nil
 	}
 	return errno == 0
 }
 
-// reap runs on the loop, when writes have ended.
+func (k *kernel) occupy(w *Write) *slot {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	index := 0
+	for k.slots[index].write != nil {
+		index++
+	}
+	s := &k.slots[index]
+	*s = slot{write: w, requests: [1]*request{&s.request}, request: request{
+		tag: uint64(index), operation: writeOperation, writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT,
+		file: uint32(w.File.Fd()), offset: w.Offset,
+		address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(w.Data)))), length: uint64(len(w.Data)),
+		flags: signalsEventfd, eventfd: uint32(k.ended),
+	}}
+	if k.queue.Delay > 0 {
+		s.heldUpTo = k.queue.simulatedEnd()
+	}
+	return s
+}
+
 func (k *kernel) reap() {
-	raw.Expired(uintptr(k.ended)) // an eventfd is reset as a timer is
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if !slices.ContainsFunc(k.slots[:], func(s slot) bool { return s.write != nil }) {
+		return
+	}
 	var noWait unix.Timespec
 	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, k.context, 0, Depth,
 		uintptr(unsafe.Pointer(&k.events)), uintptr(unsafe.Pointer(&noWait)), 0)
-	if errno != 0 { // a signal came
-		raw.Signal(uintptr(k.ended))
-		return
+	if errno != 0 { // a signal came, and there was no event
+		count = 0
 	}
 	for _, e := range k.events[:count] {
 		s := &k.slots[e.tag]
-		f := <-s.flying
-		switch err := f.errorOf(e.result); {
+		switch err := s.errorOf(e.result); {
 		case errors.Is(err, unix.EAGAIN), errors.Is(err, unix.EOPNOTSUPP): // it would have had to wait
-			k.idle <- s
-			go k.queue.writeHere(f.Write)
-		case err == nil && s.hold(f):
+			go k.queue.writeHere(s.write)
+			s.write = nil
+		case err == nil && k.queue.Delay > 0:
+			s.held = true
 		default:
-			k.end(s, f.Write, err)
+			s.end(err)
 		}
+	}
+	if k.queue.Delay > 0 {
+		k.releaseHeld()
 	}
 }
 
-func (w *Write) errorOf(result int64) error {
+func (s *slot) errorOf(result int64) error {
 	switch {
 	case result < 0:
 		return unix.Errno(-result)
-	case result < int64(len(w.Data)):
+	case result < int64(len(s.write.Data)):
 		return io.ErrShortWrite
 	}
 	return nil
 }
 
-func (k *kernel) end(s *slot, w *Write, err error) {
-	k.idle <- s
-	w.Done(err)
+func (s *slot) end(err error) {
+	done := s.write.Done
+	s.write, s.held = nil, false
+	done(err)
 }
 
-// watchTimer uses a timer of the kernel's, since Go's would add up to a millisecond, and wake other threads.
-func (k *kernel) watchTimer(s *slot, loop *wait.Loop) (err error) {
-	if s.timer, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK); err != nil {
-		return fmt.Errorf("make a timer: %w", err)
-	}
-	return loop.Watch(int32(s.timer), func() {
-		if raw.Expired(uintptr(s.timer)) {
-			k.end(s, s.held.Write, nil)
+// releaseHeld ends the held writes whose time has come, and sets the timer for the next.
+func (k *kernel) releaseHeld() {
+	var next time.Duration
+	for i := range k.slots {
+		if s := &k.slots[i]; s.held {
+			if left := time.Until(s.heldUpTo); left <= 0 {
+				s.end(nil)
+			} else if next == 0 || left < next {
+				next = left
+			}
 		}
-	})
-}
-
-// hold leaves a write to its slot's timer, if it has ended sooner than the simulated disk allows.
-func (s *slot) hold(f flight) (held bool) {
-	if f.earliestEnd.IsZero() {
-		return false
 	}
-	s.held = f
-	left := time.Until(f.earliestEnd)
-	return left > 0 && unix.TimerfdSettime(s.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(left))}, nil) == nil
+	if next > 0 {
+		_ = unix.TimerfdSettime(k.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(next))}, nil) // its arguments are valid
+	}
 }
 
 // sleepUntil is more exact than time.Sleep.

@@ -15,4 +15,6 @@ func (*Queue) UseKernel(*wait.Loop) error { return nil }
 
 func (*kernel) submit(*Write) (taken bool) { return false }
 
+func (*kernel) reap() {}
+
 func sleepUntil(end time.Time) { time.Sleep(time.Until(end)) }

@@ -32,7 +32,7 @@ type Write struct {
 	Direct bool
 	Data   []byte
 	Offset int64
-	// Done is called once the data is durable, or the write has failed. It runs on any goroutine, and must not block.
+	// Done is called once the data is durable, or the write has failed. It runs on any goroutine, and must neither block nor call the Queue.
 	Done func(error)
 }
 
@@ -52,6 +52,14 @@ type Queue struct {
 func (q *Queue) Submit(w *Write) {
 	if q.kernel == nil || !w.Direct || !q.kernel.submit(w) {
 		go q.writeHere(w)
+	}
+}
+
+// Reap calls Done for the kernel's writes that have ended. The loop does that by itself between its turns.
+// So this is for whoever must tell a disk that hangs from a turn that is long.
+func (q *Queue) Reap() {
+	if q.kernel != nil {
+		q.kernel.reap()
 	}
 }
 

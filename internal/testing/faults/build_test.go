@@ -48,8 +48,8 @@ var replacements = map[string]string{
 	"renameio.WriteFile(": "inject.WhenWritable(renameio.WriteFile)(",
 	// The kernel's writes to the log bypass the file system that inject wraps.
 	"(q *Queue) Submit(w *Write) {": "(q *Queue) Submit(w *Write) { inject.AwaitThaw();",
-	"f.errorOf(e.result)":           "f.errorOf(inject.WriteResult(e.result))",
-	"w.Done(err)":                   "inject.WhenSynced(w.Done)(err)",
+	"s.errorOf(e.result)":           "s.errorOf(inject.WriteResult(e.result))",
+	"done := s.write.Done":          "done := inject.WhenSynced(s.write.Done)",
 }
 
 func writeOverlay(root, dir string) (flags []string, err error) {
