@@ -16,7 +16,7 @@ const (
 	// A mean covers about meanOver writes. One counts as longestSample times the mean at most.
 	meanOver, longestSample = 16, 4
 	// Each write moves the means for deeper overlaps this share of the way back, so that they are tried again.
-	retryShare = 1.0 / 256
+	retryShare = 1.0 / 1024
 )
 
 // pace decides how many commits may be in flight.
