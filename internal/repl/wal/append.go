@@ -94,10 +94,13 @@ func (l *Log) addStoreStamp(b *batch) {
 	l.finish(b, start)
 }
 
-// capacity is the room that a segment's file is made with. A large record, or [Log.segmentRoom], makes it grow.
-func (l *Log) capacity(number segmentNumber) int {
+// fileSize is the size that a segment's file is made with. A large record, or [Log.segmentRoom], makes it grow.
+func (l *Log) fileSize(number segmentNumber) int {
 	return roundUp(int(min(int64(firstSegmentSize)<<min(number-1, 16), l.options.SegmentSize)))
 }
+
+// ringSize is the part of that which the ring takes.
+func (l *Log) ringSize(number segmentNumber) int { return ringWithin(l.fileSize(number) / 8) }
 
 // mostSegments is the count above which the log gives up what it keeps for laggards and copies.
 // A segment takes two descriptors. Half the share is left for spares and for segments that cannot go yet.
@@ -106,7 +109,7 @@ func (l *Log) mostSegments() int { return l.options.OpenFiles / 4 }
 // segmentRoom is how much a segment takes before the next one starts. Once the log has half of
 // mostSegments, each is twice the last, so that small segments do not use up the log's descriptors.
 func (l *Log) segmentRoom(number segmentNumber) int {
-	capacity := l.capacity(number)
+	capacity := l.fileSize(number) - l.ringSize(number)
 	excess := len(l.segments) - l.mostSegments()/2
 	if excess <= 0 {
 		return capacity

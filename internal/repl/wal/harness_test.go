@@ -16,7 +16,7 @@ import (
 
 const (
 	testDir         = "/node/log"
-	testSegmentSize = 16 << 10
+	testSegmentSize = 16 << 10 // without the ring
 	patience        = 30 * time.Second
 )
 
@@ -76,7 +76,7 @@ func (l *testLog) awaitScribe() {
 }
 
 func smallOptions(fs vfs.FS) Options {
-	return Options{Dir: testDir, FS: fs, SegmentSize: testSegmentSize, Retain: 2 * testSegmentSize}
+	return Options{Dir: testDir, FS: fs, SegmentSize: testSegmentSize + leastRing, Retain: 2 * testSegmentSize}
 }
 
 func mustOpen(t testing.TB, options Options) *testLog {

@@ -58,7 +58,7 @@ func (j *janitor) tidy() error {
 
 func (j *janitor) wantsSpare() bool {
 	l := j.log
-	return len(l.spares) == 0 || len(l.spares) < maxSpares && int64(l.capacity(j.next-1)) >= l.options.SegmentSize
+	return len(l.spares) == 0 || len(l.spares) < maxSpares && int64(l.fileSize(j.next-1)) >= l.options.SegmentSize
 }
 
 // addSpare readies and names the next segment's file. On a full disk it gives up
@@ -105,7 +105,7 @@ func (j *janitor) readyFile() (*file, error) {
 		j.free = append(j.free, f)
 	}
 	slices.SortFunc(j.free, func(a, b *file) int { return a.reserved - b.reserved })
-	f, size := j.free[len(j.free)-1], withRing(j.log.capacity(j.next))
+	f, size := j.free[len(j.free)-1], j.log.fileSize(j.next)
 	err := folder.reserve(f, size)
 	for isDiskFull(err) && len(j.free) > 1 {
 		if err := folder.remove(j.free[0]); err != nil {
@@ -174,7 +174,7 @@ func (j *janitor) trimOne(desperate bool) (trimmed bool, err error) {
 
 // recycle keeps a file that is out of the chain for reuse, or deletes it.
 func (j *janitor) recycle(f *file) error {
-	if len(j.free) >= maxFreeFiles || len(j.free) > 0 && j.log.frugal.Load() || f.reserved > withRing(roundUp(int(j.log.options.SegmentSize))) {
+	if len(j.free) >= maxFreeFiles || len(j.free) > 0 && j.log.frugal.Load() || f.reserved > roundUp(int(j.log.options.SegmentSize)) {
 		return j.log.folder.remove(f)
 	}
 	j.free = append(j.free, f)

@@ -62,7 +62,7 @@ type Options struct {
 	// Queue makes the writes. By default the log has one of its own.
 	Queue Queue
 
-	// SegmentSize is the size that files reach once the log has seen some use.
+	// SegmentSize is the size that files reach once the log has seen some use. It must be 64 KiB or more.
 	SegmentSize int64
 	// Retain is how many bytes of released segments stay, for replicas that lag.
 	Retain int64

@@ -69,7 +69,7 @@ func (s *scribe) resume(segment *segment, data []byte) error {
 	l, file, size := s.log, segment.file, segment.size
 	// The file may be from a release with a smaller ring, and the disk may be too full for it to grow.
 	needed, length := roundUp(size+2*headerSize), roundUp(len(data))
-	r := ring{size: min(max(length-needed, leastRing), ringSize(l.capacity(segment.number)))}
+	r := ring{size: min(ringWithin(length-needed), l.ringSize(segment.number))}
 	segment.room = max(needed, length-r.size)
 	r.offset = segment.room
 	if err := l.folder.reserve(file, r.offset+r.size); err != nil && !isDiskFull(err) {

@@ -20,17 +20,15 @@ import (
 const (
 	// copyOverhead bounds what a copy takes beside the bytes that it repeats.
 	copyOverhead = headerSize + maxSpanSize
-	// A ring has room for ringCopies of the largest copy, which can always hold one block.
-	ringCopies           = 16
-	leastRing, largeRing = ringCopies * 2 * blockSize, ringCopies * largestCopy
-	largestCopy          = 64 << 10
+	// A copy can always hold one block. Beyond that it takes a sixteenth of its ring at most, so that a ring that has
+	// no room for a write is at least half full.
+	leastCopy, largestCopy = 2 * blockSize, 64 << 10
+	ringCopies             = 16
+	leastRing, largestRing = 6 * leastCopy, ringCopies * largestCopy
 )
 
-// ringSize returns the size of the ring for a segment of this capacity.
-func ringSize(capacity int) int { return min(max(roundUp(capacity/4), leastRing), largeRing) }
-
-// withRing returns the size of a file for a segment of this capacity.
-func withRing(capacity int) int { return capacity + ringSize(capacity) }
+// ringWithin returns the size of a ring that takes so many bytes at most, if there can be one so small. It is a whole number of the smallest write.
+func ringWithin(bytes int) int { return min(max(bytes/leastCopy*leastCopy, leastRing), largestRing) }
 
 // ring hands out the blocks of one segment's ring.
 type ring struct {
@@ -50,7 +48,7 @@ type ringWrite struct {
 func writeSizeFor(bytes int) int { return 2 * roundUp(copyOverhead+bytes) }
 
 // takes reports whether a copy of so many bytes is small enough.
-func (r *ring) takes(bytes int) bool { return writeSizeFor(bytes)/2 <= r.size/ringCopies }
+func (r *ring) takes(bytes int) bool { return writeSizeFor(bytes)/2 <= max(r.size/ringCopies, leastCopy) }
 
 // claim returns the place for a write whose copy starts at from, unless the ring is full.
 func (r *ring) claim(from, size int) (place int, ok bool) {

@@ -287,14 +287,15 @@ func TestACommitIsOneWrite(t *testing.T) {
 	}
 }
 
-// All that a commit has written lies in one stretch of the ring.
+// Only the last write is left, in the ring.
 func TestLossOfACommitBeforeTheLastIsNoTear(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	l := mustOpen(t, keepingAll(disk))
-	l.write(0, 1, 3, blockSize/2)
-	l.write(0, 4, 5, 10)
+	l.write(0, 1, 1, blockSize)
+	l.write(0, 2, 2, 10)
+	l.awaitScribe()
 	crashed, ring := disk.CrashClone(vfs.CrashCloneCfg{}), l.tail.ring
-	overwrite(crashed, l.lastSegment(), ring.offset, make([]byte, ring.kept[len(ring.kept)-1].place))
+	overwrite(crashed, l.lastSegment(), 0, make([]byte, ring.offsetOf(ring.kept[len(ring.kept)-1].place)))
 	if _, err := tryOpen(t, keepingAll(crashed)); !errors.Is(err, ErrCorrupt) {
 		t.Fatal(err)
 	}
@@ -305,15 +306,15 @@ func TestLossOfTheWholeRingTakesNothingOlderThanAMoment(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	l := mustOpen(t, keepingAll(disk))
 	now := time.Now()
-	for seq := range clustermap.Seq(3) {
+	for seq := range clustermap.Seq(2) { // too few to fill half the ring
 		l.write(0, seq+1, seq+1, 10)
-		l.Tick(now.Add(time.Duration(seq) * longestRowLag / 2))
+		l.Tick(now.Add(time.Duration(seq) * longestRowLag))
 	}
 	l.awaitScribe()
 	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
 	eraseCopies(crashed, l.lastSegment())
-	if got := mustOpen(t, keepingAll(crashed)).readAll(0, 1<<20); len(got) != 3 {
-		t.Fatalf("%d entries of 3 are left", len(got))
+	if got := mustOpen(t, keepingAll(crashed)).readAll(0, 1<<20); len(got) != 2 {
+		t.Fatalf("%d entries of 2 are left", len(got))
 	}
 }
 
@@ -340,7 +341,7 @@ func TestLossOfAnyBlockJustAfterASyncIsNoTear(t *testing.T) {
 		l.write(0, 1, 3, 100)
 		l.write(0, 4, 4, size)
 		last := l.lastSegment()
-		for offset := 0; offset < withRing(last.room); offset += blockSize {
+		for offset := 0; offset < last.room+leastRing; offset += blockSize {
 			crashed := disk.CrashClone(vfs.CrashCloneCfg{})
 			overwrite(crashed, last, offset, make([]byte, blockSize))
 			again, err := tryOpen(t, keepingAll(crashed))

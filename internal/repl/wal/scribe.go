@@ -113,7 +113,7 @@ func (s *scribe) moveTo(next *segment) error {
 			return err
 		}
 	}
-	size := ringSize(l.capacity(next.number))
+	size := l.ringSize(next.number)
 	file, err := s.takeSpare(next.room + size)
 	if err != nil {
 		return fmt.Errorf("start log segment %d: %w", next.number, err)

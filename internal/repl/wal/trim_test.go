@@ -34,7 +34,7 @@ func TestIdleAndStuckPartitionsDoNotPinTheLog(t *testing.T) {
 	l.churn(51, 1000, 0)
 	// The stuck partition's, two retained and the current one.
 	eventually(t, "the log is trimmed", func() bool { return l.Stats().Segments <= 4 })
-	if bytes := l.Stats().DiskBytes; bytes > (5+maxSpares+maxFreeFiles)*int64(withRing(testSegmentSize)) {
+	if bytes := l.Stats().DiskBytes; bytes > (5+maxSpares+maxFreeFiles)*l.options.SegmentSize {
 		t.Fatalf("%d bytes on disk", bytes)
 	}
 	if oldest := l.Oldest(busy); oldest > 1000-30 || oldest < 1000-50 {
