@@ -48,7 +48,9 @@ type ringWrite struct {
 func writeSizeFor(bytes int) int { return 2 * roundUp(copyOverhead+bytes) }
 
 // takes reports whether a copy of so many bytes is small enough.
-func (r *ring) takes(bytes int) bool { return writeSizeFor(bytes)/2 <= max(r.size/ringCopies, leastCopy) }
+func (r *ring) takes(bytes int) bool {
+	return writeSizeFor(bytes)/2 <= max(r.size/ringCopies, leastCopy)
+}
 
 // claim returns the place for a write whose copy starts at from, unless the ring is full.
 func (r *ring) claim(from, size int) (place int, ok bool) {
