@@ -17,8 +17,6 @@ type partition struct {
 
 	// waiting says that the Machine has yet to deliver what apply needs.
 	waiting bool
-	// applyPutOff says that the last step left committed entries for the next.
-	applyPutOff bool
 	// opened has the calls of the next entries to apply.
 	opened fifo.Queue[openCall]
 	// running is the call that the Machine has begun and not finished, if any.
@@ -72,13 +70,7 @@ func (r *partition) step() {
 	if r.running != nil {
 		r.resumeRunning()
 	}
-	// A primary waits for a backup's sync and ack, not for its apply. So a backup
-	// lets those start, and applies in the next Flush.
-	if r.applyPutOff = r.lead == nil && r.running == nil && !r.applyPutOff && r.CanApply(); r.applyPutOff {
-		r.Touch()
-	} else {
-		r.apply()
-	}
+	r.apply()
 	if r.AdvanceReadIndex() {
 		r.admission.retryHeld = true
 	}
@@ -88,6 +80,7 @@ func (r *partition) step() {
 	}
 	r.admission.startWaiting()
 	r.admission.reviewRerun()
+	r.WatchSyncs(r.traced.Len() > 0)
 	r.Replicate()
 }
 

@@ -78,7 +78,7 @@ func (h *Host) previewSteps(replicas []*replica.Replica) (covered int) {
 	for ; covered < len(replicas) && len(h.upcoming) < previewCalls; covered++ {
 		r := partitionOf(replicas[covered])
 		r.AdvanceCommit()
-		if (r.lead != nil || r.applyPutOff || r.share.starved) && !r.waiting && r.running == nil && r.CanApply() {
+		if !r.waiting && r.running == nil && r.CanApply() {
 			r.addUpcoming()
 		}
 	}

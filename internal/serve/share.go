@@ -88,7 +88,7 @@ func (h *Host) stepStarved() {
 			previewed = h.previewSteps(h.starved.Items())
 		}
 		r := partitionOf(h.starved.Pop())
-		r.share.starved, r.applyPutOff = false, true
+		r.share.starved = false
 		r.step()
 	}
 }

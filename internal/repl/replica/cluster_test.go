@@ -26,7 +26,7 @@ type testNode struct {
 	host          *Host
 	inbox         []testFrame
 	frames, syncs int // received and made
-	served        int
+	served, steps int
 }
 
 // testLog syncs only when it has been asked to.
@@ -137,7 +137,7 @@ func (c *testCluster) settle() {
 		c.primary.turn()
 	}
 	for _, n := range c.nodes() {
-		n.frames, n.syncs, n.served = 0, 0, 0
+		n.frames, n.syncs, n.served, n.steps = 0, 0, 0, 0
 	}
 }
 
@@ -190,6 +190,7 @@ func (*testNode) FollowsClosely(payload []byte) bool                  { return s
 const closeFollower = "follows closely"
 
 func (s *testService) step() {
+	s.node.steps++
 	s.AdvanceCommit()
 	for s.CanApply() && len(s.Committed()) > 0 {
 		s.MarkApplied(s.Committed()[0].Seq, 0)

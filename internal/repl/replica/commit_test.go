@@ -34,6 +34,21 @@ func TestAnsweredWriteHasLeftForTheSlowerBackup(t *testing.T) {
 	})
 }
 
+// With thousands of partitions, each step begins with dozens of cache misses.
+func TestWriteTakesTwoStepsAtItsPrimaryAndOneAtEachBackup(t *testing.T) {
+	const writes = 10
+	c := newTestCluster(t)
+	for range writes {
+		c.write(0)
+		c.round(c.primary, c.partner)
+		c.round(c.standby)
+	}
+	c.expectServed(writes, "at the end")
+	if c.primary.steps != 2*writes || c.partner.steps != writes || c.standby.steps != writes {
+		t.Errorf("%d writes took %d, %d and %d steps", writes, c.primary.steps, c.partner.steps, c.standby.steps)
+	}
+}
+
 func TestSlowerBackupGetsNoMoreFramesThanTheFaster(t *testing.T) {
 	backupsBothWays(t, func(c *testCluster, fast, slow *testNode) {
 		for range 5 {

@@ -8,7 +8,7 @@
 // # How it is driven
 //
 // A [Host] has all of one node's replicas, and each [Replica] has a [Service] that applies its entries. Events, such as a
-// frame, a finished sync, a tick or a new map, only change state and make replicas due. After a batch of them the caller runs
+// frame, a finished sync, a tick or a new map, change state, queue messages and make replicas due. They apply nothing. After a batch of them the caller runs
 //
 //	for range host.Due() {
 //		r := host.TakeDue()

@@ -46,8 +46,11 @@ func (r *Replica) receiveFromLeader(m *message) {
 			r.follow.greet, r.follow.missed = true, true
 		}
 	}
-	r.hastenToReadIndex()
-	r.Touch()
+	if r.hastenToReadIndex(); m.kind == kindAppend {
+		r.react()
+	} else {
+		r.Touch()
+	}
 }
 
 // accept takes an append that continues this log. The log is cut only where an

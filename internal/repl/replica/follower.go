@@ -114,11 +114,12 @@ func (f *follower) receive(m *message) {
 		if f.state != copying && (m.attempt >= f.copiedAt || broken.Rule("a hello from before a snapshot sets off another")) {
 			f.greeted(m)
 		}
+		f.replica.Touch()
 	case kindAck, kindUnreadyAck:
 		f.acknowledged(m)
 		f.noteReadiness(m.kind == kindUnreadyAck)
+		f.replica.react()
 	}
-	f.replica.Touch()
 }
 
 // greeted takes a hello, which describes the follower's log. It resumes from where the two logs part (R9), or falls back

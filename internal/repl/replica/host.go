@@ -24,7 +24,7 @@ type Config struct {
 }
 
 // Host runs all the replicas of one incarnation of a node. It is not safe for
-// concurrent use. Events only change state; the replicas' steps and Flush act on them.
+// concurrent use. Events change state and queue messages; the replicas' steps and Flush do the rest.
 type Host struct {
 	log         Log
 	machine     Machine
@@ -55,6 +55,7 @@ type Host struct {
 	unreached  []clustermap.NodeID // see SetUnreached
 
 	due      fifo.Queue[*Replica] // have work for their next step
+	dueNext  []*Replica           // are due after the next Flush
 	watched  []*Replica           // have a timer running
 	swept    int                  // the next partition for the sweep
 	syncing  fifo.Queue[syncWait]
@@ -281,6 +282,12 @@ func (h *Host) Flush() {
 		h.log.Sync()
 	}
 	h.flushReport()
+	for _, r := range h.dueNext {
+		r.dueNext = false
+		r.Touch()
+	}
+	clear(h.dueNext)
+	h.dueNext = h.dueNext[:0]
 }
 
 func (h *Host) flushReport() {

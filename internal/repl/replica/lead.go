@@ -130,6 +130,7 @@ func (r *Replica) Propose(payload []byte) clustermap.Position {
 		Time:     h.Now(), Seed: h.random.Uint32(), Payload: payload,
 	}
 	r.appendEntry(&e)
+	r.Touch()
 	r.Watch()
 	return e.Position
 }

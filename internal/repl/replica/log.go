@@ -41,14 +41,16 @@ type syncWait struct {
 // Synced says that the log is on disk up to mark.
 func (h *Host) Synced(mark control.Mark) {
 	h.synced = max(h.synced, mark)
-	h.prefetchSynced()
-	for h.syncing.Len() > 0 && h.syncing.Front().mark <= h.synced {
+	for prefetched := 0; h.syncing.Len() > 0 && h.syncing.Front().mark <= h.synced; prefetched-- {
+		if prefetched == 0 {
+			prefetched = h.prefetchSynced()
+		}
 		wait := h.syncing.Pop()
 		if r := wait.replica; wait.then != nil {
 			wait.then()
 		} else if wait.rewrites == r.rewrites {
 			r.synced = max(r.synced, wait.seq)
-			r.Touch()
+			r.react()
 		}
 	}
 }
@@ -80,7 +82,7 @@ func (r *Replica) readBytes(seq clustermap.Seq) int {
 	return max(r.host.tuning.ChunkBytes, r.host.log.Longest(r.id, seq))
 }
 
-// appendEntry adds the entry after the end. The next step logs it.
+// appendEntry adds the entry after the end. Replicate logs it.
 func (r *Replica) appendEntry(e *replog.Entry) {
 	if e.Seq != r.End().Seq+1 {
 		panic("replica: an entry does not follow the end of its log")
@@ -88,7 +90,6 @@ func (r *Replica) appendEntry(e *replog.Entry) {
 	r.history.Extend(e.Position)
 	r.tail.Push(*e)
 	r.countTail(e.Size())
-	r.Touch()
 }
 
 func (r *Replica) countTail(bytes int) {

@@ -26,16 +26,16 @@ func (h *Host) prefetchForMessages(ahead *wire.Reader) (covered int) {
 	return covered
 }
 
-// prefetchSynced fetches the replicas that a sync has just served.
-func (h *Host) prefetchSynced() {
-	for _, wait := range h.syncing.Items() {
-		if wait.mark > h.synced {
-			return
-		}
-		if wait.replica != nil {
-			prefetch.Value(wait.replica)
+// prefetchSynced fetches the first few replicas that a sync has just served, and returns how many waits that covers.
+func (h *Host) prefetchSynced() (covered int) {
+	replicas := make([]*Replica, 0, prefetchBatch)
+	for waits := h.syncing.Items(); covered < min(len(waits), prefetchBatch) && waits[covered].mark <= h.synced; covered++ {
+		if r := waits[covered].replica; r != nil {
+			replicas = append(replicas, r)
 		}
 	}
+	PrefetchForLogging(replicas)
+	return covered
 }
 
 // PrefetchForReading fetches what a read needs of some replicas. It takes them all through each level of their pointers

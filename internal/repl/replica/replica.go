@@ -44,7 +44,8 @@ type Replica struct {
 	readiness readiness
 	releases  releaseMark
 
-	due, watched bool // it is in the Host's list of the same name
+	watchesSyncs          bool // as WatchSyncs last said
+	due, dueNext, watched bool // it is in the Host's list of the same name
 }
 
 // Intact reports whether a log and a Machine fit together as they would after any
@@ -194,6 +195,23 @@ func (r *Replica) Touch() {
 	if !r.due {
 		r.due = true
 		r.host.due.Push(r)
+	}
+}
+
+// react follows the usual events of a write: an append, the end of a sync, or an ack. It does the protocol's part at once,
+// while the replica is in the processor's cache, and makes the replica due only if that gives its Service work.
+// A primary waits for a backup's sync and ack, and not for its applying, so a backup first lets a Flush start those.
+func (r *Replica) react() {
+	if r.lead == nil {
+		if r.Replicate(); !r.dueNext && r.CanApply() {
+			r.dueNext, r.host.dueNext = true, append(r.host.dueNext, r)
+		}
+		return
+	}
+	if r.AdvanceCommit(); r.due || r.CanApply() || r.lead.watchesApplied || r.watchesSyncs {
+		r.Touch()
+	} else {
+		r.Replicate()
 	}
 }
 

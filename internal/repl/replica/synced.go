@@ -9,3 +9,6 @@ func (r *Replica) Synced() (own, atBackup clustermap.Seq) {
 	}
 	return r.synced, atBackup
 }
+
+// WatchSyncs says whether a leader is to get a step whenever those may have changed, even if nothing commits.
+func (r *Replica) WatchSyncs(watch bool) { r.watchesSyncs = watch }
