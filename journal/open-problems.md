@@ -107,7 +107,7 @@ The first few were at a load of 200 to 900 on 32 cores.
 - `TestLaggardNeedsOneSnapshotHoweverFastTheLogTurns` plays 3,000 operations a second and allows no error. At loads of 300 to 570 its node shed some with `TRYAGAIN`, in both runs. Every score was exact. In one, a `SET` of 5 MiB in `TestMessagesOfBlocksAndScripts` also took over 4 s.
 - One checked run on five copies had clients with no answer, and ended 750 s late. The checker may be the cause.
 - Popping scripts on keys that blocks across slots lock made 437 calls, against over 6,000 without the blocks.
-- One simulator seed in 7,000 ended with a partition that refuses for good, and an operator who sees no cause to force it. The map was rebuilt while a replica moved within a machine, and that machine then lost its disks. Both of its nodes answered as empty copies, which is one too many for a rebuild, although two whole copies answered. Nothing was lost.
+- About one seed in 10,000 of `TestSeeds` ends with a partition that stays sealed, as 11787 does at 631afdfd. In the two that were read, a replica was moving between the nodes of one machine, one of those lost its disk, and the controllers restarted. Whole copies answered, and nothing was lost.
 - `survives_zone_loss` is briefly false during moves.
 - `import --follow` reported a differing key in one of 37 runs. [T43](bugs/T43.md) may be the cause.
 - `TestRunningArchiverFollowsARollback` failed in 2 of 30 runs at a load of 470, apparently while no controller led.
