@@ -45,7 +45,7 @@ func (r *partition) apply() {
 			r.loadAhead()
 			return
 		}
-		if !r.applyRun(entries) {
+		if !r.applyBundle(entries) {
 			var next runningCall
 			r.takeEntry(&next, &entries[0])
 			r.run(&next)

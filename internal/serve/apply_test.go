@@ -15,7 +15,7 @@ type idleMachine struct{ Machine }
 
 func (idleMachine) Prepare(clustermap.PartitionID, *call.Call, func()) bool { return true }
 func (idleMachine) Preview([]call.Previewed)                                {}
-func (idleMachine) ApplyRun(clustermap.PartitionID, []call.Committed, *call.Slice) (int, error) {
+func (idleMachine) ApplyBundle(clustermap.PartitionID, []call.Committed, *call.Slice) (int, error) {
 	return 0, nil
 }
 

@@ -58,9 +58,9 @@ type Machine interface {
 	// same arguments. Until it finishes or is cancelled, p is given no other call, is not asked
 	// Admit or NeedsTime, and is not replaced or dropped.
 	Apply(p clustermap.PartitionID, entry *call.Entry, c *call.Call, reply *call.Reply, slice *call.Slice) (call.Progress, error)
-	// ApplyRun applies as many of p's next entries as it can finish at once, perhaps none, and leaves the rest untouched.
+	// ApplyBundle applies as many of p's next entries as it can finish together at once, perhaps none, and leaves the rest untouched.
 	// The first has been prepared. An error is that of the entry after the applied ones, as from Apply.
-	ApplyRun(p clustermap.PartitionID, entries []call.Committed, slice *call.Slice) (applied int, err error)
+	ApplyBundle(p clustermap.PartitionID, entries []call.Committed, slice *call.Slice) (applied int, err error)
 	// Read is Apply for a call that changes nothing. It returns call.NeedsLog, with reply untouched,
 	// if a key is overdue at now but not at the partition's time. The call then
 	// goes through the log, so that no later primary can show that key again.

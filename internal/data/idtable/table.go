@@ -131,6 +131,9 @@ func (t *Table) Lookup(r Request, now int64, retention time.Duration) (Outcome, 
 	return New, Reply{}, nil
 }
 
+// Covers reports whether the table has had IDs of about this date. Recording another then changes no other ID's outcome.
+func (t *Table) Covers(date int64) bool { return !t.unused(sliceOf(date)) }
+
 // Predates reports whether an ID of this date may have been recorded before the table was opened.
 func (t *Table) Predates(date int64) bool { return sliceOf(date) < t.endAtOpen }
 

@@ -22,6 +22,9 @@ const bytesPerStep = 1024
 // RunOn lets the Tx pause and wait on a coroutine, from now until it ends.
 func (tx *Tx) RunOn(c *coroutine.Coroutine) { tx.coroutine = c }
 
+// LeaveTry is that of its coroutine.
+func (tx *Tx) LeaveTry() { tx.coroutine.LeaveTry() }
+
 // Step counts work, in units of up to a microsecond, and may pause.
 func (tx *Tx) Step(count int) { tx.coroutine.Step(count) }
 

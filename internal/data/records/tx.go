@@ -69,6 +69,11 @@ func (tx *Tx) PutLast(key []byte, r Record) {
 	tx.last = lastChange{key, r}
 }
 
+// MayGoOn reports whether a writer that has prepared for its commit could still change more, since that has needed nothing special.
+func (tx *Tx) MayGoOn() bool {
+	return tx.last.key == nil && len(tx.jobs) == 0 && tx.heldMemory == heldMemory{} && tx.Area == tx.partition.state.Area && !tx.HasLargeChanges()
+}
+
 // Commit ends the Tx. A writer's changes and state take effect together.
 func (tx *Tx) Commit() {
 	p, wrote, large := tx.partition, tx.writable, tx.changes.sorted != nil

@@ -30,8 +30,16 @@ type Key struct {
 	buffer  []byte
 	owned   bool
 	changed bool
-	// unrecorded says that all of its last change has been saved but its record, which a run may carry on.
+	// unrecorded says that all of its last change has been saved but its record, which a joint Tx writes as it ends.
 	unrecorded bool
+	keyCharges
+	// sorted is a sorted set that has been opened. A small one works in the memory of packed, and supersedes it.
+	sorted *zset.SortedSet
+}
+
+// keyCharges is the part of a handle that belongs to one call.
+type keyCharges struct {
+	used bool
 	// opened says that the call has been charged for a sorted set, and wasFull that this took no more members then.
 	opened, wasFull bool
 	nameCharged     bool
@@ -40,8 +48,6 @@ type Key struct {
 	measured        bool // see mendedSize
 	// newVersion is the Version that the call gives the key, from clustermap.Level5.
 	newVersion uint64
-	// sorted is a sorted set that has been opened. A small one works in the memory of packed, and supersedes it.
-	sorted *zset.SortedSet
 }
 
 // open reads the committed record: a Tx changes a key only through its one handle.
@@ -117,7 +123,9 @@ func (k *Key) save(last bool) {
 		k.noteSavedSet()
 	}
 	k.saveBigListing()
-	k.saveRecord(last)
+	if k.unrecorded = last && k.mayPutOffRecord(); !k.unrecorded {
+		k.saveRecord(last)
+	}
 	k.stored.account(k.records.State, k.name(), -1)
 	k.account(k.records.State, k.name(), +1)
 	k.stored, k.lapsed, k.changed = k.header, false, false
@@ -127,11 +135,7 @@ func (k *Key) save(last bool) {
 }
 
 func (k *Key) saveRecord(last bool) {
-	k.unrecorded = last && k.mayCarry()
-	if k.unrecorded {
-		return
-	}
-	k.tx.writeCarried()
+	k.unrecorded = false
 	switch {
 	case k.exists():
 		record := k.appendRecord(k.tx.valueBuffer[:0], k.packed)

@@ -170,6 +170,7 @@ func (tx *Tx) AbsenceVersion() uint64 {
 	if tx.lock != nil {
 		return tx.lock.SeedVersion - 1
 	}
+	tx.MustBeAlone()
 	return tx.partition.Version()
 }
 

@@ -19,9 +19,6 @@ type lookup struct {
 // peekKey returns a key's record if that takes no disk read. Otherwise the result has only the recordKey.
 // It is valid until the next call.
 func (p *Partition) peekKey(name []byte) (l *lookup, known bool) {
-	if p.carrier.carries(name) {
-		return &p.carrier.run.carried, true
-	}
 	s, area := p.store, p.State().Area
 	l = &s.lookup
 	if l.cacheVersion == s.CacheVersion() && records.AreaOf(l.recordKey) == area && bytes.Equal(records.NameOfHeaderKey(l.recordKey), name) {

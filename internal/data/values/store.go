@@ -146,9 +146,7 @@ func (s *Store) Stats() Stats { return Stats{s.Store.Stats(), s.counters} }
 type Partition struct {
 	*records.Partition
 	store *Store
-	// carrier is the open Tx, while its run carries a key's record.
-	carrier *Tx
-	sweep   sweep
+	sweep sweep
 	// KeyChanged, if set, is told of each key when it is created and when it is saved, even if that is taken back later.
 	KeyChanged func(name []byte)
 	// warmings counts the chores from warming that have not ended.

@@ -41,7 +41,7 @@ type Tx struct {
 
 	// keyBuffer and valueBuffer hold one record while it is being put together.
 	keyBuffer, valueBuffer []byte
-	run                    run
+	isJoint                bool // see joint.go
 }
 
 func (p *Partition) takeTx() *Tx {
@@ -165,8 +165,9 @@ func (tx *Tx) End() {
 	p, wrote := tx.partition, tx.records.Writable()
 	tx.records.RunOn(nil)
 	if wrote {
-		tx.endRun()
+		tx.isJoint = false
 		tx.saveKeysForGood()
+		tx.writePutOffRecord(true)
 	}
 	tx.records.Commit()
 	if wrote && len(tx.keys) == 1 && tx.keys[0].spread() { // a busy board is likely to be looked up next, too
@@ -185,7 +186,6 @@ func (tx *Tx) Open() bool { return tx.records.Open() }
 // Abandon ends a Tx as if it had never begun. Changes to the request-ID table stay.
 func (tx *Tx) Abandon() {
 	tx.releaseKeys()
-	tx.abandonRun()
 	tx.records.Abandon()
 	tx.retire()
 }
@@ -193,6 +193,7 @@ func (tx *Tx) Abandon() {
 // RollBack takes back the entry's changes, and invalidates every Key. The Tx stays open.
 // It costs what the changes did, and evicts nothing.
 func (tx *Tx) RollBack() {
+	tx.MustBeAlone()
 	tx.Messages, tx.dropped = nil, nil
 	position := tx.records.Applied
 	tx.releaseKeys()
@@ -226,6 +227,7 @@ func (tx *Tx) reopenKeys() {
 		name := bytes.Clone(k.name())
 		k.release()
 		k.open(tx, name)
+		k.used = true
 	}
 }
 
@@ -234,15 +236,16 @@ func (tx *Tx) mustBeWritable() {
 }
 
 func (tx *Tx) saveKeys() {
-	tx.writeCarried()
 	for _, k := range tx.keys {
 		tx.Step(1)
 		k.save(false)
 	}
+	tx.writePutOffRecord(false)
 }
 
 // PutReply saves the keys, and then a long reply as the last changes. See records.Tx.PutReply.
 func (tx *Tx) PutReply(request idtable.Request, reply []byte) (parts [][]byte) {
+	tx.MustBeAlone()
 	tx.saveKeys()
 	tx.Hold(int64(len(reply)))
 	return tx.records.PutReply(request, reply)
@@ -266,6 +269,7 @@ func (tx *Tx) PrepareEnd(replyBytes int) {
 
 // DropReply frees the room of a long stored reply. No rollback could undo that, so from clustermap.Level5 it waits for PrepareEnd.
 func (tx *Tx) DropReply(request idtable.Request) {
+	tx.MustBeAlone()
 	if tx.dropped = append(tx.dropped, request); tx.Settings().Level < sinceDropsWait {
 		tx.dropReplies()
 	}
@@ -303,7 +307,7 @@ func (tx *Tx) retire() {
 		p.sharedIsStale = false
 		p.publishShared()
 	}
-	tx.meter, tx.watch = meter{}, deadlineWatch{}
+	tx.meter, tx.watch, tx.isJoint = meter{}, deadlineWatch{}, false
 	tx.partition, s.idleTxs = nil, append(s.idleTxs, tx)
 }
 
@@ -329,6 +333,9 @@ func (tx *Tx) Key(name []byte) *Key {
 	count := len(tx.keys)
 	for _, k := range tx.keys[:min(count, searchedKeys)] {
 		if bytes.Equal(k.name(), name) {
+			if !k.used { // by this entry of a joint Tx
+				k.use()
+			}
 			return k
 		}
 	}
@@ -351,7 +358,13 @@ func (tx *Tx) Key(name []byte) *Key {
 	if count >= searchedKeys {
 		tx.byName[string(name)] = k
 	}
+	k.use()
+	return k
+}
+
+// use follows a call's first mention of a key.
+func (k *Key) use() {
+	k.used = true
 	k.noteDeadlines()
 	k.chargeKey()
-	return k
 }

@@ -28,9 +28,9 @@ type driver struct {
 	busy   time.Duration
 	// admits has each batch of writes admitted first, as a primary does before it logs them.
 	admits bool
-	// inRuns has the entries of each batch, which must be one partition's, offered as a run.
-	inRuns bool
-	run    struct {
+	// inBundles has the entries of each batch, which must be one partition's, offered as a bundle.
+	inBundles bool
+	run       struct {
 		entries   [drivenBatch]call.Entry
 		committed [drivenBatch]call.Committed
 	}
@@ -97,7 +97,7 @@ func (d *driver) runBatch() {
 			<-loaded
 			d.core.Lock()
 		}
-		if applied := d.applyRun(d.calls[i:]); applied > 0 {
+		if applied := d.applyBundle(d.calls[i:]); applied > 0 {
 			i += applied - 1
 			continue
 		}
@@ -116,8 +116,8 @@ func (d *driver) runBatch() {
 	d.calls, d.busy = d.calls[:0], d.busy+time.Since(began)
 }
 
-func (d *driver) applyRun(calls []call.Previewed) int {
-	if !d.inRuns {
+func (d *driver) applyBundle(calls []call.Previewed) int {
+	if !d.inBundles {
 		return 0
 	}
 	id, run := calls[0].Partition, &d.run
@@ -127,7 +127,7 @@ func (d *driver) applyRun(calls []call.Previewed) int {
 		run.entries[i] = call.Entry{Position: clustermap.Position{Epoch: 1, Seq: last}, Time: d.now, Payload: next.Payload}
 		run.committed[i] = call.Committed{Entry: &run.entries[i], Call: next.Call, Reply: &d.reply}
 	}
-	applied, err := d.engine.ApplyRun(id, run.committed[:len(calls)], &d.slice)
+	applied, err := d.engine.ApplyBundle(id, run.committed[:len(calls)], &d.slice)
 	if err != nil {
 		d.t.Fatal(err)
 	}
@@ -188,8 +188,8 @@ func BenchmarkFinaleBatches(b *testing.B) {
 		return playerName([]int{d.zipf(members), d.random.IntN(members)}[d.random.IntN(2)])
 	}
 	update := func() []string { return []string{"ZINCRBY", "board", fmt.Sprint(1 + d.random.IntN(50)), member()} }
-	for _, how := range []string{"in runs", "alone"} {
-		d.inRuns = how == "in runs"
+	for _, how := range []string{"in bundles", "alone"} {
+		d.inBundles = how == "in bundles"
 		b.Run("update "+how, func(b *testing.B) {
 			d.measure(b, func() { d.add(0, update()...) })
 			b.ReportMetric(loading.Seconds(), "load-s")

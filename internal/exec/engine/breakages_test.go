@@ -38,3 +38,13 @@ func TestMixedFeaturesCatchBrokenRules(t *testing.T) {
 		})
 	}
 }
+
+func TestCutsCatchBrokenRules(t *testing.T) {
+	t.Parallel()
+	run := mutate.Build(t)
+	for _, rule := range []string{"a bundle records request IDs before its last rollback", "a bundle holds a request ID twice"} {
+		if output := run([]string{rule}, "-test.run=^TestNoOutcomeDependsOnWhereBundlesAreCut$"); !strings.Contains(output, "--- FAIL") {
+			t.Errorf("not caught: %s", rule)
+		}
+	}
+}

@@ -48,8 +48,8 @@ type Stats struct {
 	Charged uint64
 	// PausedCalls counts the calls that did not end in their first slice.
 	PausedCalls uint64
-	// AppliedInRuns counts the entries that have shared a Tx with others.
-	AppliedInRuns uint64
+	// Bundled counts the entries that have been applied in bundles.
+	Bundled uint64
 	// SpilledReplies counts the replies of writes that have waited on the disk.
 	SpilledReplies uint64
 	Blocks         BlockStats
@@ -84,7 +84,7 @@ type Engine struct {
 	stats      Stats
 
 	executions
-	runs *runExecution
+	bundler *bundler
 
 	// The fields below are working memory, reused by each call that is looked at.
 	callBuffers
@@ -107,7 +107,7 @@ func Open(options Options) (*Engine, error) {
 		reindexing: map[idPage][]func(){},
 		executions: executions{unfinished: map[clustermap.PartitionID]*execution{}},
 	}
-	e.runs = e.newRunExecution()
+	e.bundler = e.newBundler()
 	return e, nil
 }
 

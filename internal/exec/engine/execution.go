@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+
 	"lanternfall.example/tallow/internal/base/coroutine"
 	"lanternfall.example/tallow/internal/base/invariant"
 	"lanternfall.example/tallow/internal/data/idtable"
@@ -26,6 +27,8 @@ type execution struct {
 	task
 	// expiryMargin is how many milliseconds early a read takes a key for overdue.
 	expiryMargin int64
+	// unrecorded is nil unless it applies bundles.
+	unrecorded *unrecordedIDs
 
 	// The fields below are working memory, reused by each call.
 	callBuffers
@@ -45,10 +48,8 @@ type task struct {
 	reply     *call.Reply // nil if nobody waits
 	// logged tells an entry from a read, of which entry has only the time.
 	logged bool
-	// inRun says that the entry is taken back unless it simply ends.
-	inRun bool
-	entry call.Entry
-	tx    *values.Tx // nil unless it is open
+	entry  call.Entry
+	tx     *values.Tx // nil unless it is open
 
 	needsLog, overGrant, stopped, metLock, metLimit, mistimed, lacksAnswers, lacksScript bool
 	// isProvisional says that the call has taken a lock in place of running, and scriptHasPopped that a script of it has removed what it read.
@@ -164,7 +165,7 @@ func (e *Engine) stopExecutions() {
 		x.coroutine.Stop()
 	}
 	e.idle = nil
-	e.runs.coroutine.Stop()
+	e.bundler.coroutine.Stop()
 }
 
 // runTask is the coroutine's body. The Tx is open at every pause, so the partition is Busy until the call ends.

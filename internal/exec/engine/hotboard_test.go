@@ -101,7 +101,7 @@ func TestSharedBoardAnswersAsAnUnsharedOneDoes(t *testing.T) {
 		shared.share("board")
 		shared.share("{board}old")
 		shared.share("{board}week")
-		shared.applyInRuns(plain.log[first+from:first+to], replies[from:to])
+		shared.applyInBundles(plain.log[first+from:first+to], replies[from:to])
 		applied.Store(uint64(first + to))
 		for enough := attempts.Load() + uint64(random.IntN(speculationsInStep*readers)); attempts.Load() < enough; {
 			runtime.Gosched()
@@ -128,7 +128,7 @@ func TestBusyBoardsUpdatesWaitForNoReader(t *testing.T) {
 			run[i] = n.nextEntry(payload)
 			run[i].Seq += clustermap.Seq(i)
 		}
-		n.applyInRuns(run, nil)
+		n.applyInBundles(run, nil)
 		total += len(run)
 	}
 	for total < 10_000 {

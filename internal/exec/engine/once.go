@@ -159,7 +159,7 @@ func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idt
 	if !settled && (!isPinnedRead(c, p) || lacksScript) && !x.overGrant && !x.lacksAnswers && resp.IsError(x.out.Body) {
 		x.stopBehindResend(c)
 	}
-	if x.overGrant || x.lacksAnswers || x.stopped && x.inRun { // it will be applied again, and must then find no trace of itself
+	if x.overGrant || x.lacksAnswers { // it will be applied again, and must then find no trace of itself
 		x.tx.PrepareEnd(0)
 		return nil
 	}
@@ -227,6 +227,9 @@ func (x *execution) remember(requests []idtable.Request, reply []byte) {
 		x.tx.PrepareEnd(0)
 		x.remembered = true
 		ids.RecordParts(requests[0], parts)
+	} else if x.unrecorded != nil {
+		x.tx.PrepareEnd(len(reply))
+		x.unrecorded.add(ids, &requests[0], reply) // a call with one key has no second
 	} else {
 		x.tx.PrepareEnd(len(reply))
 		x.remembered = true

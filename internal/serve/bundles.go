@@ -9,7 +9,7 @@ import (
 )
 
 // Committed entries are taken a few dozen at a time. Their calls are opened together, so that each is
-// decoded once for the Machine's preview and for its applying, and the Machine may apply them as a run.
+// decoded once for the Machine's preview and for its applying, and the Machine may apply them as a bundle.
 
 // previewBytes ends a batch of long calls, such as blocks, early enough for all that they need to stay in the processor's cache.
 const previewBytes = 3 << 10
@@ -50,16 +50,16 @@ func (r *partition) dropNextCall() {
 	}
 }
 
-// applyRun offers the Machine the open entries, of which the first has been prepared. It reports whether any has ended.
-func (r *partition) applyRun(entries []call.Entry) bool {
+// applyBundle offers the Machine the open entries, of which the first has been prepared. It reports whether any has ended.
+func (r *partition) applyBundle(entries []call.Entry) bool {
 	h := r.host
 	if r.opened.Len() < 2 || r.admission.feedsReaders(r.opened.Front().Call) {
 		return false
 	}
 	r.inflight.settleEarlier(&entries[0])
-	run := r.appendRun(h.run[:0], entries)
-	applied, err := h.Machine.ApplyRun(r.id, run, r.share.slice())
-	clear(run)
+	bundle := r.appendBundle(h.bundle[:0], entries)
+	applied, err := h.Machine.ApplyBundle(r.id, bundle, r.share.slice())
+	clear(bundle)
 	ended := runningCall{ran: r.share.spend() / time.Duration(max(applied, 1))}
 	for i := range applied {
 		r.takeEntry(&ended, &entries[i])
@@ -73,9 +73,9 @@ func (r *partition) applyRun(entries []call.Entry) bool {
 	return applied > 0 || err != nil
 }
 
-// appendRun appends the open entries, each with the reply to fill. It stops at the end of an epoch, since the first
+// appendBundle appends the open entries, each with the reply to fill. It stops at the end of an epoch, since the first
 // entry of the next may restart requests.
-func (r *partition) appendRun(run []call.Committed, entries []call.Entry) []call.Committed {
+func (r *partition) appendBundle(bundle []call.Committed, entries []call.Entry) []call.Committed {
 	opened, writes := r.opened.Items(), r.inflight.writes.Items()
 	for i := range min(len(opened), len(entries)) {
 		next := call.Committed{Entry: &entries[i], Call: opened[i].Call}
@@ -86,7 +86,7 @@ func (r *partition) appendRun(run []call.Committed, entries []call.Entry) []call
 			writes[0].PrefetchRoom()
 			next.Reply, writes = writes[0].BeginReply(), writes[1:]
 		}
-		run = append(run, next)
+		bundle = append(bundle, next)
 	}
-	return run
+	return bundle
 }

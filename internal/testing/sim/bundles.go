@@ -5,10 +5,10 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-var runApplied = newEvent("run of entries applied")
+var bundleApplied = newEvent("bundle of entries applied")
 
-// ApplyRun cuts a run at random, and before any entry that would not simply end.
-func (s *store) ApplyRun(p clustermap.PartitionID, entries []call.Committed, slice *call.Slice) (applied int, err error) {
+// ApplyBundle cuts a bundle at random, and before any entry that would not simply end.
+func (s *store) ApplyBundle(p clustermap.PartitionID, entries []call.Committed, slice *call.Slice) (applied int, err error) {
 	s.mustBeIdle(p)
 	if s.instance.stalls != nil || s.instance.loads != nil || s.surge != nil {
 		return 0, nil
@@ -23,7 +23,7 @@ func (s *store) ApplyRun(p clustermap.PartitionID, entries []call.Committed, sli
 		applied, slice.Used = applied+1, slice.Used+callTime
 	}
 	if applied > 1 {
-		s.saw(runApplied)
+		s.saw(bundleApplied)
 	}
 	return applied, err
 }

@@ -15,8 +15,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// applyInRuns applies entries as a replica does that learns of their commit together. replies may be nil.
-func (n *node) applyInRuns(entries []call.Entry, replies []call.Reply) {
+// applyInBundles applies entries as a replica does that learns of their commit together. replies may be nil.
+func (n *node) applyInBundles(entries []call.Entry, replies []call.Reply) {
 	for done := 0; done < len(entries); {
 		var run []call.Committed
 		for i := done; i < len(entries); i++ {
@@ -27,7 +27,7 @@ func (n *node) applyInRuns(entries []call.Entry, replies []call.Reply) {
 		}
 		run[0].Call = n.prepare(entries[done].Payload)
 		n.onCore(func() {
-			applied, err := n.engine.ApplyRun(testPartition, run, &n.slice)
+			applied, err := n.engine.ApplyBundle(testPartition, run, &n.slice)
 			n.check(err)
 			if applied == 0 {
 				n.check(n.applyWhole(testPartition, run[0].Entry, run[0].Call, run[0].Reply))
@@ -58,7 +58,7 @@ type streakMaker struct {
 func (m *streakMaker) onStreak() []string {
 	for {
 		args := m.command()
-		if m.chance(1) { // a script joins a run by the key that it declares, and may use any other
+		if m.chance(1) { // a script may use keys that it does not declare
 			return append([]string{"EVAL", "return redis.call(unpack(ARGV))", "1", m.streak}, args...)
 		}
 		if cmd, err := parse(args); err == nil && string(cmd.Key) == m.streak && (cmd.Writes() || m.chance(20)) {
@@ -124,7 +124,7 @@ func (m *streakMaker) nextOrGrant() []byte {
 	return m.next()
 }
 
-func TestNoOutcomeDependsOnWhereRunsAreCut(t *testing.T) {
+func TestNoOutcomeDependsOnWhereBundlesAreCut(t *testing.T) {
 	alone := newNode(t, engine.Options{})
 	cutters := []*node{
 		newNode(t, engine.Options{}),
@@ -135,13 +135,15 @@ func TestNoOutcomeDependsOnWhereRunsAreCut(t *testing.T) {
 		n.changeSettings(func(s *clustermap.Settings) { s.StoredReplyBytes, s.SortedSetBytes, s.CallBytes = 600, 3000, 24<<10 })
 	}
 	m := streakMaker{generator: newGenerator(*seedFlag, 120, func(spec *command.Spec) bool { return spec.Is(command.Write | command.Read) }), node: alone}
-	var inRuns uint64
+	var bundled uint64
 	for round := 1; len(alone.log) < *stepsFlag; round++ {
 		first := len(alone.log)
 		var want []string
 		charged := map[bool]uint64{} // by whether the replica is a backup, which skips reads
 		for range 100 {
-			alone.now += int64(m.IntN(40) - 10)
+			if m.chance(8) {
+				alone.now += int64(m.IntN(400) - 100)
+			}
 			var reply call.Reply
 			c, before := call.New(m.nextOrGrant()), alone.engine.Stats().Charged
 			alone.apply(alone.nextEntry(c.Payload), &reply)
@@ -153,15 +155,15 @@ func TestNoOutcomeDependsOnWhereRunsAreCut(t *testing.T) {
 		}
 		for i, n := range cutters {
 			before, replies := n.engine.Stats(), make([]call.Reply, len(want))
-			n.slice.Time = []time.Duration{time.Second, 20 * time.Microsecond}[m.IntN(2)] // which ends runs in the middle of an entry
+			n.slice.Time = []time.Duration{time.Second, 20 * time.Microsecond}[m.IntN(2)] // which ends bundles in the middle of an entry
 			isBackup := m.chance(30)
 			for to := 0; to < len(want); {
 				from := to
 				to = min(from+1+m.IntN(40), len(want))
 				if isBackup {
-					n.applyInRuns(alone.log[first+from:first+to], nil)
+					n.applyInBundles(alone.log[first+from:first+to], nil)
 				} else {
-					n.applyInRuns(alone.log[first+from:first+to], replies[from:to])
+					n.applyInBundles(alone.log[first+from:first+to], replies[from:to])
 				}
 			}
 			for k := range replies {
@@ -169,7 +171,7 @@ func TestNoOutcomeDependsOnWhereRunsAreCut(t *testing.T) {
 					t.Fatalf("seed %d, replica %d: %.300q\n got %.300s\nwant %.300s", *seedFlag, i, alone.log[first+k].Payload, got, want[k])
 				}
 			}
-			inRuns += n.engine.Stats().AppliedInRuns - before.AppliedInRuns
+			bundled += n.engine.Stats().Bundled - before.Bundled
 			if got, want := n.engine.Stats().Charged-before.Charged, charged[isBackup]; got != want {
 				t.Fatalf("seed %d, replica %d, round %d: the meter read %d, want %d", *seedFlag, i, round, got, want)
 			}
@@ -181,13 +183,13 @@ func TestNoOutcomeDependsOnWhereRunsAreCut(t *testing.T) {
 			}
 		}
 	}
-	if stats := alone.engine.Stats(); inRuns < uint64(len(alone.log))/2 || stats.Retries == 0 || stats.Refusals == 0 || stats.GrantsExceeded == 0 {
-		t.Errorf("too little was covered: %d entries in runs, and %+v", inRuns, stats)
+	if stats := alone.engine.Stats(); bundled < uint64(len(alone.log))/2 || stats.Retries == 0 || stats.Refusals == 0 || stats.GrantsExceeded == 0 {
+		t.Errorf("too little was covered: %d entries in bundles, and %+v", bundled, stats)
 	}
 }
 
 // The entries before one that must pause are applied for good: they are written back though no later commit follows.
-func TestRunThatStopsShortKeepsItsEntries(t *testing.T) {
+func TestBundleThatStopsShortKeepsItsEntries(t *testing.T) {
 	n := newNode(t, engine.Options{})
 	n.slice.Time = time.Hour
 	n.fill("ZADD", "board", 20_000, func(i int) []string { return []string{fmt.Sprint(i), playerName(i)} })
@@ -200,7 +202,7 @@ func TestRunThatStopsShortKeepsItsEntries(t *testing.T) {
 		n.log, run = append(n.log, entry), append(run, call.Committed{Entry: &entry, Call: call.New(entry.Payload), Reply: new(call.Reply)})
 	}
 	n.onCore(func() {
-		applied, err := n.engine.ApplyRun(testPartition, run, &n.slice)
+		applied, err := n.engine.ApplyBundle(testPartition, run, &n.slice)
 		if applied != 2 || err != nil || n.engine.Applied(testPartition) != run[1].Entry.Position || len(run[2].Reply.Body) > 0 {
 			t.Errorf("applied %d entries, up to %v, with error %v", applied, n.engine.Applied(testPartition), err)
 		}
