@@ -58,6 +58,9 @@ func (l *RW) RLock() {
 	}
 }
 
+// IsWanted tells a reader that is in whether the writer waits for it.
+func (l *RW) IsWanted() bool { return l.sequence.Load()%2 == 1 }
+
 // RUnlock undoes RLock, or a TryRLock that has succeeded.
 func (l *RW) RUnlock() { l.readers.Add(-1) }
 

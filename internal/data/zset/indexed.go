@@ -34,10 +34,8 @@ func unpack(small *packed, limits *Limits) *indexed {
 func (x *indexed) len() int              { return x.table.Len() }
 func (x *indexed) countBefore(k key) int { return x.tree.rankAt(x.tree.seek(k)) }
 
-func (x *indexed) bytes() int { return x.bytesBesideTree() + x.tree.bytes() }
-
-func (x *indexed) bytesBesideTree() int {
-	return int(unsafe.Sizeof(*x)) + x.names.bytes() + x.table.Bytes()
+func (x *indexed) bytes() int {
+	return int(unsafe.Sizeof(*x)) + x.names.bytes() + x.table.Bytes() + x.tree.bytes()
 }
 
 func tableEntry(hash uint32, r ref) hashindex.Entry { return hashindex.MakeEntry(hash, uint32(r)) }
@@ -83,11 +81,17 @@ func (x *indexed) update(member []byte, c change) (old float64, existed bool) {
 	if existed {
 		x.tree.remove(at)
 	} else {
-		r = x.names.add(member)
-		x.table.Insert(tableEntry(hash, r))
+		r = x.add(hash, member)
 	}
 	x.tree.insert(key{score, member}, r, x.tree.takeExpected(r))
 	return old, existed
+}
+
+// add enters a new member everywhere but in the tree.
+func (x *indexed) add(hash uint32, member []byte) ref {
+	r := x.names.add(member)
+	x.table.Insert(tableEntry(hash, r))
+	return r
 }
 
 func (x *indexed) remove(member []byte) (float64, bool) {

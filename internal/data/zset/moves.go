@@ -1,6 +1,7 @@
 package zset
 
 import (
+	"bytes"
 	"fmt"
 	"runtime/debug"
 	"sync/atomic"
@@ -25,12 +26,19 @@ type moveCount = uint64
 
 // A move is a member's new score, which its tree does not show yet.
 type move struct {
+	// name is in the arena, unless ref is 0. The member is then new, or an earlier move that adds it may not have been made.
+	name  []byte
+	hash  uint32
 	ref   ref
 	score float64
 }
 
-// A moveQueue lets a set's owner change scores while another goroutine, the mover, changes the tree.
-// Neither changes the table or the names meanwhile. A member's score is that of its latest move, or else that in its leaf.
+func (m *move) isOf(hash uint32, name []byte) bool {
+	return m.hash == hash && m.name != nil && bytes.Equal(m.name, name)
+}
+
+// A moveQueue lets a set's owner change scores and add members while another goroutine, the mover, changes the set.
+// A member's score is that of its latest move, or else that in its leaf. Nothing is removed meanwhile, so names stay where they are.
 type moveQueue struct {
 	set *indexed
 	// failure is a panic of the mover, which has spoilt the tree.
@@ -38,18 +46,21 @@ type moveQueue struct {
 	_       cpu.CacheLinePad
 	moves   [queueMoves]move
 
-	// These belong to the owner. The moves are chained by the low bits of their refs, from latest through earlier.
+	// These belong to the owner. The moves are chained by the low bits of their hashes, from latest through earlier.
 	queued          moveCount
 	latest, earlier [queueMoves]moveCount
-	// known caches present scores, so that the owner need enter the tree only once for a batch of changes.
-	known     [knownScores]move
-	treeBytes int
-	_         cpu.CacheLinePad
+	// newNames is the memory of the names of the moves that have no ref.
+	newNames [queueMoves][]byte
+	// known caches the present scores of members with a ref, so that the owner need enter the set only once for a batch of changes.
+	known         [knownScores]move
+	length, bytes int
+	_             cpu.CacheLinePad
 
-	// leaves has the owner as its writer, since that side is favoured, and the mover as its reader.
-	leaves spinlock.RW
-	made   atomic.Uint64
-	_      cpu.CacheLinePad
+	// The locks have the owner as their writer, since that side is favoured, and the mover as their reader.
+	// The mover needs leaves for any move, and table too if it adds a member. Either guards the arena.
+	table, leaves spinlock.RW
+	made          atomic.Uint64
+	_             cpu.CacheLinePad
 
 	// These belong to the mover.
 	prepared     moveCount
@@ -58,91 +69,134 @@ type moveQueue struct {
 
 // begin readies an empty queue for a set that may have changed in any way.
 func (q *moveQueue) begin(x *indexed) {
-	q.set, q.treeBytes = x, x.tree.bytes()
+	q.set, q.length, q.bytes = x, x.len(), x.bytes()
 	clear(q.known[:])
 }
 
 func (q *moveQueue) isFull() bool { return q.queued-q.made.Load() == queueMoves }
 
-// update is form.update, unless the member is new or the queue is full.
-func (q *moveQueue) update(member []byte, c change) (old float64, queued bool) {
-	r, found := q.set.find(HashName(member), member)
-	if !found || q.isFull() {
-		return 0, false
+// update is form.update, for a queue that is not full.
+func (q *moveQueue) update(member []byte, c change) (old float64, existed bool) {
+	next := move{hash: HashName(member)}
+	if last := q.find(next.hash, member); last != nil {
+		next, old, existed = *last, last.score, true
 	}
-	old = q.scoreOf(r)
-	if score := c.result(old); takesEffect(score, old, true) {
-		q.queued++
-		m, chain := move{r, score}, &q.latest[r%queueMoves]
-		q.moves[q.queued%queueMoves], q.known[r%knownScores] = m, m
-		q.earlier[q.queued%queueMoves], *chain = *chain, q.queued
+	if next.score = c.result(old); !takesEffect(next.score, old, existed) {
+		return old, existed
 	}
-	return old, true
+	q.queued++
+	slot, chain := q.queued%queueMoves, &q.latest[next.hash%queueMoves]
+	if next.ref != 0 {
+		q.known[next.hash%knownScores] = next
+	} else {
+		next.name = q.keepName(slot, member)
+	}
+	q.moves[slot], q.earlier[slot], *chain = next, *chain, q.queued
+	q.length += oneIf(!existed)
+	return old, existed
+}
+
+// keepName copies a name for the move in a slot. The result is never nil.
+func (q *moveQueue) keepName(slot moveCount, name []byte) []byte {
+	const usualName = 48
+	if len(name) > usualName {
+		return bytes.Clone(name)
+	}
+	if q.newNames[slot] == nil {
+		q.newNames[slot] = make([]byte, 0, usualName)
+	}
+	return append(q.newNames[slot], name...)
 }
 
 func (q *moveQueue) score(member []byte) (float64, bool) {
-	r, found := q.set.find(HashName(member), member)
-	if !found {
-		return 0, false
+	if m := q.find(HashName(member), member); m != nil {
+		return m.score, true
 	}
-	return q.scoreOf(r), true
+	return 0, false
 }
 
-func (q *moveQueue) scoreOf(r ref) float64 {
-	if !q.recall(r) {
-		q.readScores([]ref{r})
+// find returns a member with its present score, or nil if it is absent.
+func (q *moveQueue) find(hash uint32, name []byte) *move {
+	if m := q.recall(hash, name); m != nil {
+		return m
 	}
-	return q.known[r%knownScores].score
+	q.learn([]move{{name: name, hash: hash}})
+	if known := &q.known[hash%knownScores]; known.isOf(hash, name) {
+		return known
+	}
+	return nil
 }
 
-// recall makes a member's score known, unless that is to be read from its leaf.
-func (q *moveQueue) recall(r ref) bool {
-	known := &q.known[r%knownScores]
-	if known.ref == r {
-		return true
+// recall is find without entering the set. If it returns nil, all the member's moves have been made.
+func (q *moveQueue) recall(hash uint32, name []byte) *move {
+	if known := &q.known[hash%knownScores]; known.isOf(hash, name) {
+		return known
 	}
-	for n, made := q.latest[r%queueMoves], q.made.Load(); n > made; n = q.earlier[n%queueMoves] {
-		if m := q.moves[n%queueMoves]; m.ref == r {
-			*known = m
-			return true
+	for n, made := q.latest[hash%queueMoves], q.made.Load(); n > made; n = q.earlier[n%queueMoves] {
+		if m := &q.moves[n%queueMoves]; m.isOf(hash, name) {
+			return m
 		}
 	}
-	return false
+	return nil
 }
 
 // prefetch readies the update of a batch of members.
 func (q *moveQueue) prefetch(batch []Increment) {
-	var refs [prefetchBatch]ref
-	q.set.prefetchRecords(batch, &refs)
-	unknown := refs[:0]
-	for _, r := range refs[:len(batch)] {
-		if r != 0 && !q.recall(r) {
-			unknown = append(unknown, r)
+	unknown := make([]move, 0, prefetchBatch)
+	for i := range batch {
+		name := batch[i].Member
+		if hash := HashName(name); q.recall(hash, name) == nil {
+			unknown = append(unknown, move{name: name, hash: hash})
 		}
 	}
-	q.readScores(unknown)
+	q.learn(unknown)
 }
 
-// readScores makes known the scores of a batch of members that have no move in the queue.
-func (q *moveQueue) readScores(refs []ref) {
+// learn makes known those of a batch of members that are in the set. None may have a move in the queue.
+func (q *moveQueue) learn(members []move) {
+	var refs [prefetchBatch]ref
+	q.findRefs(members, &refs)
 	q.leaves.Lock()
 	defer q.leaves.Unlock()
 	q.mustBeSound()
 	t := &q.set.tree
 	var places [prefetchBatch]place
-	for i, r := range refs {
-		places[i].leaf = t.leaf(t.names.leaf(r))
-		prefetch.SharedStart(places[i].leaf, unsafe.Offsetof(leaf{}.hints))
+	for i, r := range refs[:len(members)] {
+		if r != 0 {
+			places[i].leaf = t.leaf(t.names.leaf(r))
+			prefetch.SharedStart(places[i].leaf, unsafe.Offsetof(leaf{}.hints))
+		}
 	}
-	for i, r := range refs {
-		at := &places[i]
-		at.index = at.leaf.indexOf(r)
-		prefetch.SharedValue(&at.leaf.scores[at.index])
+	for i, r := range refs[:len(members)] {
+		if at := &places[i]; r != 0 {
+			at.index = at.leaf.indexOf(r)
+			prefetch.SharedValue(&at.leaf.scores[at.index])
+		}
 	}
-	for i, r := range refs {
-		q.known[r%knownScores] = move{r, places[i].score()}
+	for i, r := range refs[:len(members)] {
+		if hash := members[i].hash; r != 0 {
+			q.known[hash%knownScores] = move{t.names.name(r), hash, r, places[i].score()}
+		}
 	}
-	q.treeBytes = t.bytes()
+	q.bytes = q.set.bytes()
+}
+
+// findRefs sets the ref of each of a batch of members that is in the set.
+func (q *moveQueue) findRefs(members []move, refs *[prefetchBatch]ref) {
+	q.table.Lock()
+	defer q.table.Unlock()
+	q.mustBeSound()
+	x := q.set
+	var hashes [prefetchBatch]uint32
+	for i := range members {
+		hashes[i] = members[i].hash
+	}
+	x.prefetchRecords(hashes[:len(members)], refs)
+	for i, r := range refs[:len(members)] {
+		if m := &members[i]; r != 0 && !bytes.Equal(x.names.name(r), m.name) {
+			refs[i], _ = x.find(m.hash, m.name)
+		}
+	}
 }
 
 // prepareMoves fetches what the next moves will need, up to some count.
@@ -154,14 +208,13 @@ func (q *moveQueue) prepareMoves(upTo moveCount) {
 		var room [prefetchBatch]destination
 		batch := room[:min(upTo-q.prepared, prefetchBatch)]
 		for i := range batch {
-			m := q.moves[(q.prepared+1+moveCount(i))%queueMoves]
-			refs[i], batch[i].score = m.ref, m.score
+			m := &q.moves[(q.prepared+1+moveCount(i))%queueMoves]
+			if refs[i], batch[i].key = m.ref, (key{m.score, m.name}); m.ref == 0 {
+				q.set.table.Prefetch(m.hash)
+			}
 		}
 		t.names.prefetchAll(refs[:len(batch)])
 		t.prefetchLeaves(refs[:len(batch)])
-		for i := range batch {
-			batch[i].name = t.names.name(refs[i])
-		}
 		t.prefetchPaths(batch)
 		for i := range batch {
 			q.prepared++
@@ -172,19 +225,39 @@ func (q *moveQueue) prepareMoves(upTo moveCount) {
 
 func (q *moveQueue) makeMoves(upTo moveCount) {
 	for made := q.made.Load(); made < upTo && !q.failed(); q.made.Store(made) {
-		for q.prepareMoves(upTo); made < q.prepared && !q.failed(); made++ {
-			q.makeMove(made + 1)
+		for q.prepareMoves(upTo); made < q.prepared && !q.failed(); {
+			made = q.makeSome(made)
 		}
 	}
 }
 
-func (q *moveQueue) makeMove(n moveCount) {
+// makeSome makes prepared moves until the owner waits for the leaves, or one that may add a member is next. It makes that one alone.
+func (q *moveQueue) makeSome(made moveCount) moveCount {
+	adds := q.moves[(made+1)%queueMoves].ref == 0
+	if adds {
+		q.table.RLock()
+		defer q.table.RUnlock()
+	}
 	q.leaves.RLock()
 	defer q.leaves.RUnlock()
 	defer q.noteFailure()
-	t, m := &q.set.tree, q.moves[n%queueMoves]
-	t.remove(t.locate(m.ref))
-	t.insert(key{m.score, t.names.name(m.ref)}, m.ref, q.destinations[n%preparedMoves])
+	for {
+		made++
+		m := &q.moves[made%queueMoves]
+		r := m.ref
+		if r == 0 {
+			r, _ = q.set.find(m.hash, m.name)
+		}
+		if r == 0 {
+			r = q.set.add(m.hash, m.name)
+		} else {
+			q.set.tree.remove(q.set.tree.locate(r))
+		}
+		q.set.tree.insert(key{m.score, m.name}, r, q.destinations[made%preparedMoves])
+		if adds || made == q.prepared || q.moves[(made+1)%queueMoves].ref == 0 || q.leaves.IsWanted() {
+			return made
+		}
+	}
 }
 
 // noteFailure leaves a panic to the owner, which knows what it concerns.

@@ -39,8 +39,12 @@ type destination struct {
 }
 
 func (x *indexed) prefetch(batch []Increment, areScores bool) {
+	var hashes [prefetchBatch]uint32
+	for i := range batch {
+		hashes[i] = HashName(batch[i].Member)
+	}
 	var refs [prefetchBatch]ref
-	x.prefetchRecords(batch, &refs)
+	x.prefetchRecords(hashes[:len(batch)], &refs)
 	leaves := x.tree.prefetchLeaves(refs[:len(batch)])
 	destinations := make([]destination, 0, prefetchBatch)
 	for i, increment := range batch {
@@ -76,21 +80,17 @@ func (t *tree) prefetchLeaves(refs []ref) (leaves [prefetchBatch]*leaf) {
 	return leaves
 }
 
-// prefetchRecords sets the ref that each member probably has, unless it is surely absent.
-func (x *indexed) prefetchRecords(batch []Increment, refs *[prefetchBatch]ref) {
-	var hashes [prefetchBatch]uint32
-	for i := range batch {
-		hashes[i] = HashName(batch[i].Member)
-	}
-	for _, hash := range hashes[:len(batch)] {
+// prefetchRecords sets the ref that the member with each hash probably has, unless it is surely absent.
+func (x *indexed) prefetchRecords(hashes []uint32, refs *[prefetchBatch]ref) {
+	for _, hash := range hashes {
 		x.table.Prefetch(hash)
 	}
-	for i, hash := range hashes[:len(batch)] {
+	for i, hash := range hashes {
 		if matches := x.table.Matches(hash); len(matches) > 0 {
 			refs[i] = ref(matches[0].Value())
 		}
 	}
-	x.names.prefetchAll(refs[:len(batch)])
+	x.names.prefetchAll(refs[:len(hashes)])
 }
 
 // prefetchAll passes over refs of 0.

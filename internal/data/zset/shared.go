@@ -1,7 +1,7 @@
 package zset
 
-// A shared set is read by other goroutines, at the instants that its owner seals. While only scores change, the owner leaves
-// the tree alone and queues the moves, for whoever first needs an instant to make. Any other change shuts the readers out.
+// A shared set is read by other goroutines, at the instants that its owner seals. While members only come or change their scores,
+// the owner queues those moves, for whoever first needs an instant to make. A removal shuts the readers out.
 
 const (
 	// leastDeferring is the size from which moves are queued. The queue would outweigh a much smaller set.
@@ -87,17 +87,14 @@ func (s *SortedSet) updateShared(member []byte, c change) (old float64, existed 
 		if q.isFull() {
 			h.gate.CatchUp()
 		}
-		if old, queued := q.update(member, c); queued {
-			return old, true
+		if !q.isFull() {
+			return q.update(member, c)
 		}
 		s.takeOver()
 	}
 	h.gate.Exclude()
-	old, existed = s.updateForm(member, c)
-	if h.calm++; !existed {
-		h.calm = 0
-	}
-	return old, existed
+	h.calm++
+	return s.updateForm(member, c)
 }
 
 // Seal returns a shared set as it is now. That is valid until a later Instant is reached, or the gate shuts the readers out.

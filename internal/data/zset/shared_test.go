@@ -73,8 +73,11 @@ func modelOf(scores map[string]float64) (m model) {
 	return m
 }
 
-// anyMember is often one of a few, which then have several moves in the queue.
+// anyMember is often one of a few, which then have several moves in the queue. So have some that are new, with names of any length.
 func (m *sharedModel) anyMember() []byte {
+	if m.IntN(50) == 0 {
+		return []byte(strings.Repeat(strconv.Itoa(-len(m.scores)/4), []int{0, 1, 12, 60}[m.IntN(4)]))
+	}
 	return []byte(strconv.Itoa(m.IntN([]int{20, sharedMembers}[m.IntN(2)])))
 }
 
@@ -115,6 +118,7 @@ func TestEachInstantShowsTheScoresAtItsSealing(t *testing.T) {
 			m.seal()
 			equalEntries(t, "by hash", slices.SortedFunc(slices.Values(collect(m.set.ByHash(0), -1)), comparePairs), modelOf(m.scores))
 		default:
+			equal(t, "length", m.set.Len(), len(m.scores))
 			score, _ := m.set.Score(member)
 			equal(t, "score", score, m.scores[string(member)])
 		}

@@ -112,12 +112,17 @@ func NewSortedSet() *SortedSet { return DefaultLimits.NewSortedSet() }
 func (l *Limits) NewSortedSet() *SortedSet { return &SortedSet{form: newPacked(), limits: l} }
 
 // Len is the number of members.
-func (s *SortedSet) Len() int { return s.form.len() }
+func (s *SortedSet) Len() int {
+	if q := s.queue(); q != nil {
+		return q.length
+	}
+	return s.form.len()
+}
 
 // Bytes is the memory that the set holds, without its views. It takes constant time.
 func (s *SortedSet) Bytes() int {
 	if q := s.queue(); q != nil {
-		return int(unsafe.Sizeof(*s)) + q.set.bytesBesideTree() + q.treeBytes
+		return int(unsafe.Sizeof(*s)) + q.bytes
 	}
 	return int(unsafe.Sizeof(*s)) + s.form.bytes()
 }

@@ -30,6 +30,9 @@ func newHotBoard(t *testing.T) *node {
 // hotBoardCalls returns an increment, or now and then some calls that its queued moves must not upset.
 func hotBoardCalls(random *rand.Rand) []string {
 	member := playerName(random.IntN([]int{10, hotMembers}[random.IntN(2)]))
+	if random.IntN(20) == 0 {
+		member = fmt.Sprint("newcomer", random.IntN(500))
+	}
 	increment := fmt.Sprint("ZINCRBY board ", random.IntN(2001)-1000, " ", member)
 	weekly := strings.Replace(increment, "board", "{board}week", 1)
 	others := [][]string{
@@ -66,10 +69,12 @@ func TestSharedBoardAnswersAsAnUnsharedOneDoes(t *testing.T) {
 	for noteAnswers(); len(want) < entries; {
 		for _, lines := range hotBoardCalls(random) {
 			var reply call.Reply
-			plain.now += 2
 			plain.apply(plain.nextEntry(plain.block(splitBlock(lines)...).AppendPayload(nil)), &reply)
 			want = append(want, plain.describe(&reply))
 			noteAnswers()
+			if strings.Contains(lines, "PEXPIRE") || random.IntN(30) == 0 {
+				plain.now += 2
+			}
 		}
 	}
 
@@ -118,7 +123,7 @@ func TestSharedBoardAnswersAsAnUnsharedOneDoes(t *testing.T) {
 	}
 }
 
-// A backup has no reader to have its board shared.
+// A backup has no reader to have its board shared. Nor do new members shut one out.
 func TestBusyBoardsUpdatesWaitForNoReader(t *testing.T) {
 	n := newHotBoard(t)
 	payload, total := requestFor("ZINCRBY", "board", "1", playerName(0)).Payload, 0
@@ -126,10 +131,13 @@ func TestBusyBoardsUpdatesWaitForNoReader(t *testing.T) {
 		run := make([]call.Entry, 32)
 		for i := range run {
 			run[i] = n.nextEntry(payload)
+			if i == 0 {
+				run[i].Payload = requestFor("ZINCRBY", "board", "-1", fmt.Sprint("newcomer", total)).Payload
+			}
 			run[i].Seq += clustermap.Seq(i)
 		}
 		n.applyInBundles(run, nil)
-		total += len(run)
+		total += len(run) - 1
 	}
 	for total < 10_000 {
 		increment()
