@@ -51,6 +51,9 @@ type Reader struct {
 // NewReader returns a Reader of b.
 func NewReader(b []byte) Reader { return Reader{rest: b} }
 
+// Reset starts the Reader on other data.
+func (r *Reader) Reset(b []byte) { r.rest, r.err = b, nil }
+
 // Err returns ErrMalformed if any read has failed.
 func (r *Reader) Err() error { return r.err }
 

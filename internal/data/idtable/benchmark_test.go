@@ -31,12 +31,12 @@ func nthRequest(n, perSecond int) (r Request, now int64) {
 func applyNth(b *testing.B, table *Table, n, perSecond int, want Outcome) {
 	r, now := nthRequest(n, perSecond)
 	table.Advance(now, benchmarkRetention)
-	outcome, _, err := table.Lookup(r, now, benchmarkRetention)
+	outcome, _, err := table.Lookup(&r, now, benchmarkRetention)
 	if err != nil || outcome != want {
 		b.Fatalf("request %d: %v, %v", n, outcome, err)
 	}
 	if outcome == New {
-		table.Record(r, benchmarkReply)
+		table.Record(&r, benchmarkReply)
 	}
 }
 

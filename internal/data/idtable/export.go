@@ -51,12 +51,12 @@ func (t *Table) Import(r Record) error {
 		t.kept.record(r) // a second import only writes the same again
 		return nil
 	}
-	if t.refuses(r.Request) {
+	if t.refuses(&r.Request) {
 		return nil
 	}
-	outcome, _, err := t.recall(r.Request)
+	outcome, _, err := t.recall(&r.Request)
 	if err == nil && outcome == New {
-		t.Record(r.Request, r.Reply)
+		t.Record(&r.Request, r.Reply)
 	}
 	return err
 }

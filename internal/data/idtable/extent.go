@@ -28,7 +28,7 @@ const (
 )
 
 // refuses reports whether the request may have been recorded and then forgotten.
-func (x *extent) refuses(r Request) bool {
+func (x *extent) refuses(r *Request) bool {
 	s := sliceOf(r.Time)
 	return s < x.horizon || x.forgotten.contains(s) && r.Era != x.era
 }

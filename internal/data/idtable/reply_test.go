@@ -20,7 +20,7 @@ func TestPartsThatACrashLeftBehindCountForNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	outcome, _, err := table.Lookup(unrecorded, startTime, retention)
+	outcome, _, err := table.Lookup(&unrecorded, startTime, retention)
 	if _, hasRecords := table.TickDue(retention); hasRecords || outcome != New || err != nil {
 		t.Errorf("the table has records: %t, and finds the request %v (error: %v)", hasRecords, outcome, err)
 	}

@@ -22,14 +22,15 @@ type Request struct {
 }
 
 // NewRequest describes a write. The command must be encoded the same way on every retry.
-func NewRequest(id requestid.ID, key []byte, slot uint16, command []byte) Request {
-	return RequestWithDigest(id, DigestOf(id, key), slot, command)
+func NewRequest(id requestid.ID, key []byte, slot uint16, command []byte) (r Request) {
+	r.Set(&id, new(DigestOf(id, key)), slot, command)
+	return r
 }
 
-// RequestWithDigest is NewRequest for a caller that has the DigestOf the ID and the key.
-func RequestWithDigest(id requestid.ID, digest Digest, slot uint16, command []byte) Request {
-	era, _ := id.Era()
-	return Request{Era: era, Time: id.Time, Keep: id.Keep, Digest: digest, Fingerprint: xxh3.Hash(command), Slot: slot}
+// Set is NewRequest in place, for a caller that has the DigestOf the ID and the key.
+func (r *Request) Set(id *requestid.ID, digest *Digest, slot uint16, command []byte) {
+	r.Era, _ = id.Era()
+	r.Time, r.Keep, r.Digest, r.Fingerprint, r.Slot, r.Private = id.Time, id.Keep, *digest, xxh3.Hash(command), slot, false
 }
 
 // DigestOf names an ID within the scope of a key.

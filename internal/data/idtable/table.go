@@ -91,7 +91,7 @@ func (t *Table) Era() int64 { return t.era }
 
 // MayRefuse reports, without a look-up, whether an ID of this date could be Expired.
 func (t *Table) MayRefuse(date, now int64, retention time.Duration) bool {
-	return date < now-retention.Milliseconds() || t.refuses(Request{Time: date})
+	return date < now-retention.Milliseconds() || t.refuses(&Request{Time: date})
 }
 
 // Horizon is the time, in Unix milliseconds, before which every ID is refused.
@@ -112,9 +112,9 @@ func (t *Table) TickDue(retention time.Duration) (unixMilliseconds int64, ok boo
 // Lookup decides a request at the partition's time now, and changes no logical state. The reply
 // comes with Stored. Only a retry, a kept ID, or one from before the index's
 // memory, reads the disk; after an error the outcome is unknown and the command must not run.
-func (t *Table) Lookup(r Request, now int64, retention time.Duration) (Outcome, Reply, error) {
+func (t *Table) Lookup(r *Request, now int64, retention time.Duration) (Outcome, Reply, error) {
 	if r.Keep > 0 {
-		return t.kept.lookUp(t.side, r, now)
+		return t.kept.lookUp(t.side, *r, now)
 	}
 	if t.refuses(r) {
 		return Expired, Reply{}, nil
@@ -143,7 +143,7 @@ func (t *Table) KeptSpans(r Request) iter.Seq2[[]byte, []byte] { return t.kept.s
 // WouldRead returns the keys of the Reader that the Lookup of a dated ID would scan now, if there are any.
 func (t *Table) WouldRead(r Request) (from, to []byte, reads bool) {
 	s := sliceOf(r.Time)
-	if t.refuses(r) || t.unused(s) {
+	if t.refuses(&r) || t.unused(s) {
 		return nil, nil, false
 	}
 	held, page := t.index.use(s), anyPage
@@ -168,7 +168,7 @@ func (t *Table) Crowded(unixMilliseconds int64) bool {
 }
 
 // recall looks among the records: New, Stored or Reused.
-func (t *Table) recall(r Request) (Outcome, Reply, error) {
+func (t *Table) recall(r *Request) (Outcome, Reply, error) {
 	s := sliceOf(r.Time)
 	if t.unused(s) {
 		return New, Reply{}, nil
@@ -205,7 +205,7 @@ func (t *Table) missed(held *sliceIndex) error {
 }
 
 // read looks for the request in the located page.
-func (t *Table) read(r Request, page locator) (Outcome, Reply, error) {
+func (t *Table) read(r *Request, page locator) (Outcome, Reply, error) {
 	s := sliceOf(r.Time)
 	var match *entry
 	err := t.scanEntries(s, page.prefix(), func(_ slice, _ Digest, e entry) bool {
@@ -240,14 +240,14 @@ func (t *Table) scanEntries(s slice, prefix []byte, visit func(slice, Digest, en
 func (t *Table) Prefetch() { t.pending.prefetch() }
 
 // Record remembers a copy of the reply to a request that Lookup called New.
-func (t *Table) Record(r Request, reply []byte) {
+func (t *Table) Record(r *Request, reply []byte) {
 	if r.Keep > 0 {
-		t.kept.record(Record{r, reply})
+		t.kept.record(Record{*r, reply})
 		return
 	}
 	apart := len(reply) > maxInlineReply
 	if apart {
-		t.pending.addReply(r, bytes.Clone(reply), nil)
+		t.pending.addReply(*r, bytes.Clone(reply), nil)
 	}
 	t.record(r, reply, apart)
 }
@@ -255,10 +255,10 @@ func (t *Table) Record(r Request, reply []byte) {
 // RecordParts is Record for a dated ID's reply whose r.Parts the caller has put in the batch of the next Flush. They must never change.
 func (t *Table) RecordParts(r Request, parts [][]byte) {
 	t.pending.addReply(r, nil, &parts)
-	t.record(r, nil, true)
+	t.record(&r, nil, true)
 }
 
-func (t *Table) record(r Request, reply []byte, apart bool) {
+func (t *Table) record(r *Request, reply []byte, apart bool) {
 	s := sliceOf(r.Time)
 	held := t.index.use(s)
 	if t.unused(s) {
@@ -274,7 +274,7 @@ func (t *Table) record(r Request, reply []byte, apart bool) {
 // ReplaceLongReply frees the room of a dated ID's reply, if that is too long for a page. The ID is still
 // remembered, and a retry gets the substitute, which must never change. It reads nothing.
 func (t *Table) ReplaceLongReply(r Request, substitute []byte) {
-	if s := sliceOf(r.Time); !t.refuses(r) && !t.unused(s) {
+	if s := sliceOf(r.Time); !t.refuses(&r) && !t.unused(s) {
 		t.pending.replaceReply(s, r.Digest, substitute)
 	}
 }

@@ -41,7 +41,7 @@ type verdict struct {
 
 func apply(t testing.TB, table *Table, e logged) verdict {
 	table.Advance(e.now, retention)
-	outcome, stored, err := table.Lookup(e.Request, e.now, retention)
+	outcome, stored, err := table.Lookup(&e.Request, e.now, retention)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,7 +50,7 @@ func apply(t testing.TB, table *Table, e logged) verdict {
 		t.Fatal(err)
 	}
 	if outcome == New {
-		table.Record(e.Request, e.Reply)
+		table.Record(&e.Request, e.Reply)
 	}
 	return verdict{outcome, string(reply)}
 }
@@ -298,7 +298,7 @@ func TestUnreadableRecordIsAnErrorAndNeverNew(t *testing.T) {
 		damage(side)
 		for _, table := range []*Table{writer, reopened} {
 			for range 2 * missesBeforeLoad {
-				if _, _, err := table.Lookup(request(startTime, 1), startTime, retention); !errors.Is(err, want) {
+				if _, _, err := table.Lookup(new(request(startTime, 1)), startTime, retention); !errors.Is(err, want) {
 					t.Errorf("got %v, want %v", err, want)
 				}
 			}
@@ -341,7 +341,7 @@ func TestOneDateGetsCrowdedAndOthersDoNot(t *testing.T) {
 		if n > crowdedIDs+100 { // a few may share a tag
 			t.Fatalf("%d IDs of one date are not too many", n)
 		}
-		table.Record(request(startTime, n), nil)
+		table.Record(new(request(startTime, n)), nil)
 	}
 	if table.Crowded(startTime + sliceMilliseconds) {
 		t.Error("a later date is crowded too")

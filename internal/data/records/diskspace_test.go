@@ -50,7 +50,7 @@ func TestShortDiskGetsBackTheSpaceOfForgottenRequestIDs(t *testing.T) {
 			request := idtable.Request{Time: date}
 			_, _ = random.Read(request.Digest[:])
 			_, _ = random.Read(reply)
-			tx.RequestIDs().Record(request, reply)
+			tx.RequestIDs().Record(&request, reply)
 		}
 	})
 	storetest.Fill(core, 0, "kept", values.TypeHash, 1000)

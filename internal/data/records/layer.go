@@ -117,10 +117,10 @@ func (l *layer) add(key []byte, r Record) { l.addInGroup(key, r, digestGroup(gro
 func (l *layer) addInGroup(key []byte, r Record, group uint32) {
 	size := int32(len(r.Value))
 	l.reserve(len(key)+len(r.Value), 1)
-	l.changes = append(l.changes, change{
-		offset: len(l.arena), keyBytes: int32(len(key)), valueBytes: size, room: size,
-		clears: int32(len(l.cleared)), group: group, found: r.Found,
-	})
+	l.changes = l.changes[:len(l.changes)+1]
+	c := &l.changes[len(l.changes)-1]
+	c.offset, c.keyBytes, c.valueBytes, c.room = len(l.arena), int32(len(key)), size, size
+	c.clears, c.group, c.found, c.added = int32(len(l.cleared)), group, r.Found, false
 	l.arena = append(append(l.arena, key...), r.Value...)
 }
 

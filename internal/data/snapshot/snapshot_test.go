@@ -194,7 +194,7 @@ func TestRequestIDsOutliveKeysCrashesAndCopies(t *testing.T) {
 			storetest.ApplyAt(core, 1, now, func(tx *values.Tx) {
 				table := core.Store.Partition(1).RequestIDs()
 				table.Advance(now, retention)
-				table.Record(request(i), storetest.MemberName(i))
+				table.Record(new(request(i)), storetest.MemberName(i))
 				if i%200 == 0 {
 					tx.DeleteAll()
 				}
@@ -210,7 +210,7 @@ func TestRequestIDsOutliveKeysCrashesAndCopies(t *testing.T) {
 	for _, core := range []*storetest.Core{first, second, crashed} {
 		core.Do(func() {
 			for i := range 500 {
-				outcome, stored, err := core.Store.Partition(1).RequestIDs().Lookup(request(i), now, retention)
+				outcome, stored, err := core.Store.Partition(1).RequestIDs().Lookup(new(request(i)), now, retention)
 				reply, _ := stored.Bytes()
 				if outcome != idtable.Stored || !bytes.Equal(reply, storetest.MemberName(i)) || err != nil {
 					t.Fatalf("request %d: %v, %q, %v", i, outcome, reply, err)

@@ -85,7 +85,7 @@ func (e *Engine) bundleLength(p *values.Partition, entries []call.Committed) int
 			return length
 		}
 		if c.RequestID != nil {
-			digest := digestOf(c)
+			digest := *digestOf(c)
 			word, bit := &seen[digest[0]/64], uint64(1)<<(digest[0]%64)
 			isRepeat := *word&bit != 0 && slices.ContainsFunc(entries[:length], func(earlier call.Committed) bool { return earlier.Call.IDDigest == digest })
 			if isRepeat && !broken.Rule("a bundle holds a request ID twice") {
@@ -137,12 +137,13 @@ func (x *bundler) try(p *values.Partition, entries []call.Committed, slice *call
 // applyEntries is the coroutine's body.
 func (x *bundler) applyEntries() {
 	defer x.endTx()
-	first := x.entries[0].Entry
-	x.tx = x.partition.Apply(first.Position, first.Time)
-	x.tx.Join()
+	p, first := x.partition, x.entries[0].Entry
+	tx := p.Apply(first.Position, first.Time)
+	tx.Join()
 	for goesOn := true; goesOn; {
-		this := x.entries[x.reached]
-		x.task = task{partition: x.partition, tx: x.tx, logged: true, entry: *this.Entry, call: this.Call, reply: this.Reply}
+		this := &x.entries[x.reached]
+		x.task = task{}
+		x.partition, x.tx, x.logged, x.entry, x.call, x.reply = p, tx, true, *this.Entry, this.Call, this.Reply
 		if x.err = x.apply(); x.err != nil || x.overGrant || x.stopped || x.metLock {
 			return
 		}
@@ -168,7 +169,7 @@ type unrecordedIDs struct {
 
 func (u *unrecordedIDs) add(table *idtable.Table, request *idtable.Request, reply []byte) {
 	if broken.Rule("a bundle records request IDs before its last rollback") {
-		table.Record(*request, reply)
+		table.Record(request, reply)
 		return
 	}
 	u.requests, u.replies = append(u.requests, *request), append(u.replies, reply...)
@@ -178,7 +179,7 @@ func (u *unrecordedIDs) add(table *idtable.Table, request *idtable.Request, repl
 func (u *unrecordedIDs) record(table *idtable.Table) {
 	start := 0
 	for i, end := range u.ends {
-		table.Record(u.requests[i], u.replies[start:end])
+		table.Record(&u.requests[i], u.replies[start:end])
 		start = end
 	}
 }

@@ -88,7 +88,7 @@ func (id watchedID) noteAdmitted() {
 
 // isInTurn reports whether a call under IFWATCHED may be admitted.
 func (w *idWatches) isInTurn(c *call.Call, p *values.Partition) bool {
-	id := w.byID[digestOf(c)]
+	id := w.byID[*digestOf(c)]
 	return id.idWatch != nil && id.idWatchName == watchNameIn(p, c.IDWatch) && id.latestAdmitted <= id.number
 }
 
@@ -106,6 +106,6 @@ func (w *idWatches) noteAdmitted(c *call.Call) {
 	case time.Now().After(w.until):
 		*w = idWatches{}
 	default:
-		w.byID[digestOf(c)].noteAdmitted()
+		w.byID[*digestOf(c)].noteAdmitted()
 	}
 }

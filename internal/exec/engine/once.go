@@ -35,7 +35,7 @@ func (b *callBuffers) requestsOf(c *call.Call, level clustermap.Level) []idtable
 		return derived
 	}
 	key, _ := c.FirstKey()
-	b.requests[0] = idtable.RequestWithDigest(c.ID, digestOf(c), uint16(clustermap.SlotOf(key)), c.Identity)
+	b.requests[0].Set(&c.ID, digestOf(c), uint16(clustermap.SlotOf(key)), c.Identity)
 	if !c.IsBlock || level < sinceKeySetIDs {
 		return b.requests[:1]
 	}
@@ -47,21 +47,21 @@ func (b *callBuffers) requestsOf(c *call.Call, level clustermap.Level) []idtable
 }
 
 // digestOf names a call's request ID within the scope of its first key.
-func digestOf(c *call.Call) idtable.Digest {
+func digestOf(c *call.Call) *idtable.Digest {
 	if c.IDDigest == (idtable.Digest{}) {
 		key, _ := c.FirstKey()
 		c.IDDigest = idtable.DigestOf(c.ID, key)
 	}
-	return c.IDDigest
+	return (*idtable.Digest)(&c.IDDigest)
 }
 
 // lookUp decides what becomes of a call with these requests, and returns its stored reply if it has one.
 func (e *Engine) lookUp(p *values.Partition, requests []idtable.Request, now int64) (idtable.Outcome, idtable.Reply, error) {
-	outcome, stored, err := p.RequestIDs().Lookup(requests[0], now, e.retention)
+	outcome, stored, err := p.RequestIDs().Lookup(&requests[0], now, e.retention)
 	if err != nil || outcome != idtable.New || len(requests) == 1 {
 		return outcome, stored, err
 	}
-	outcome, _, err = p.RequestIDs().Lookup(requests[1], now, e.retention)
+	outcome, _, err = p.RequestIDs().Lookup(&requests[1], now, e.retention)
 	if outcome != idtable.New {
 		outcome = idtable.Reused
 	}
@@ -85,8 +85,8 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 		x.tx.PrepareEnd(0)
 		return nil
 	}
-	if outcome == idtable.New {
-		if outcome, stored, err = x.earlierRefusal(c, requests[0], now); err != nil {
+	if outcome == idtable.New && c.Resent {
+		if outcome, stored, err = x.earlierRefusal(c, &requests[0], now); err != nil {
 			return err
 		}
 		if outcome == idtable.Stored && x.scope.Level() >= sinceRefusedResendsStop {
@@ -103,19 +103,16 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 	return x.answerKnown(outcome, stored)
 }
 
-// earlierRefusal returns one that the call must get again, or else idtable.New.
+// earlierRefusal returns one that a resent call must get again, or else idtable.New.
 // A lost attempt may have been refused with later writes in the log behind it. This one must not run after those.
-func (x *execution) earlierRefusal(c *call.Call, request idtable.Request, now int64) (idtable.Outcome, idtable.Reply, error) {
-	if !c.Resent {
-		return idtable.New, idtable.Reply{}, nil
-	}
+func (x *execution) earlierRefusal(c *call.Call, request *idtable.Request, now int64) (idtable.Outcome, idtable.Reply, error) {
 	p := x.partition
 	if namesItsScript(c, p) {
-		if outcome, stored, err := p.RequestIDs().Lookup(request.OfUnknownScript(), now, x.retention); outcome == idtable.Stored || err != nil {
+		if outcome, stored, err := p.RequestIDs().Lookup(new(request.OfUnknownScript()), now, x.retention); outcome == idtable.Stored || err != nil {
 			return outcome, stored, err
 		}
 	}
-	outcome, stored, err := p.RequestIDs().Lookup(request.OfRefusal(), now, x.retention)
+	outcome, stored, err := p.RequestIDs().Lookup(new(request.OfRefusal()), now, x.retention)
 	if outcome != idtable.Stored || err != nil {
 		return idtable.New, idtable.Reply{}, err
 	}
@@ -182,7 +179,7 @@ func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idt
 		if lacksScript {
 			refusal = requests[0].OfUnknownScript()
 		}
-		outcome, _, err := p.RequestIDs().Lookup(refusal, now, x.retention)
+		outcome, _, err := p.RequestIDs().Lookup(&refusal, now, x.retention)
 		if err != nil {
 			return err
 		}
@@ -233,10 +230,10 @@ func (x *execution) remember(requests []idtable.Request, reply []byte) {
 	} else {
 		x.tx.PrepareEnd(len(reply))
 		x.remembered = true
-		ids.Record(requests[0], reply)
+		ids.Record(&requests[0], reply)
 	}
 	if len(requests) > 1 {
-		ids.Record(requests[1], nil)
+		ids.Record(&requests[1], nil)
 	}
 }
 

@@ -35,7 +35,7 @@ func (e *Engine) Preview(calls []call.Previewed) {
 			e.addAccess(next, &c.Commands[i])
 		}
 		if c.Committed && c.RequestID != nil && c.Step == nil {
-			e.store.RequestIndex().Prefetch(c.ID.Time, digestOf(c))
+			e.store.RequestIndex().Prefetch(c.ID.Time, *digestOf(c))
 		}
 	}
 	e.store.Preview(e.accesses)

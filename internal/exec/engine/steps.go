@@ -86,7 +86,7 @@ func findBoard(c *call.Call, p *values.Partition) (place int) {
 }
 
 func (e *Engine) isForgotten(s *twophase.Step, p *values.Partition, now int64) bool {
-	outcome, _, _ := p.RequestIDs().Lookup(attemptOf(s), now, e.retention) // Apply reports an error
+	outcome, _, _ := p.RequestIDs().Lookup(new(attemptOf(s)), now, e.retention) // Apply reports an error
 	return outcome == idtable.Expired
 }
 
@@ -166,7 +166,7 @@ func adoptShare(c *call.Call, lock *twophase.Lock) {
 
 // isNewAttempt reports whether the slot has neither seen the step's attempt, nor forgotten its date.
 func (x *execution) isNewAttempt() (bool, error) {
-	outcome, _, err := x.partition.RequestIDs().Lookup(attemptOf(x.call.Step), x.entry.Time, x.retention)
+	outcome, _, err := x.partition.RequestIDs().Lookup(new(attemptOf(x.call.Step)), x.entry.Time, x.retention)
 	return outcome == idtable.New && err == nil, err
 }
 

@@ -84,7 +84,10 @@ func (r *Runner) Run(scope *Scope, cmd *command.Command, out *Output) {
 		return
 	}
 	c := &r.run
-	*c = run{Scope: scope, Output: out, spec: cmd.Spec, args: cmd.Args, writes: writes, subscribers: cmd.Subscribers, isUnheeded: cmd.IsUnheeded, scratch: c.scratch[:0], sketches: c.sketches, increments: c.increments}
+	scratch, sketches, increments := c.scratch[:0], c.sketches, c.increments
+	*c = run{}
+	c.Scope, c.Output, c.spec, c.args, c.writes, c.subscribers, c.isUnheeded = scope, out, cmd.Spec, cmd.Args, writes, cmd.Subscribers, cmd.IsUnheeded
+	c.scratch, c.sketches, c.increments = scratch, sketches, increments
 	start, exempt := len(out.Body), out.exempt
 	if writes {
 		c.built = scope.builtByWrites

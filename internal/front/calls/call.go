@@ -166,7 +166,7 @@ func (op *Call) submit(payload []byte, write, given, brief bool) {
 	op.sender = ln.client.Sender()
 	op.Begin(len(payload), write)
 	if op.IsPart() { // its reply is gathered by its command, not sent
-		op.Turn = ln.pipe.Turn()
+		ln.pipe.SetTurn(&op.Turn)
 	} else {
 		op.Allowance = &ln.allowance
 	}

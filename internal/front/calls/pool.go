@@ -1,6 +1,10 @@
 package calls
 
-import "sync"
+import (
+	"sync"
+
+	"lanternfall.example/tallow/internal/base/prefetch"
+)
 
 // A callPool reuses a worker's calls. It keeps a few at hand, which is faster than the shared pool.
 type callPool struct {
@@ -17,6 +21,9 @@ func (p *callPool) get() *Call {
 	}
 	op := p.atHand[last]
 	p.atHand[last], p.atHand = nil, p.atHand[:last]
+	if last > 0 {
+		prefetch.Value(p.atHand[last-1])
+	}
 	return op
 }
 

@@ -139,7 +139,8 @@ func (p *Pipeline) Count() uint64 { return p.count }
 func (p *Pipeline) Add(c *Command, now time.Duration) {
 	p.count, p.latest = p.count+1, 0
 	p.AddPart(c, now)
-	c.traits, c.Turn = 0, p.Turn()
+	c.traits = 0
+	p.SetTurn(&c.Turn)
 	switch {
 	case p.mode != Ordered:
 		c.Tag = p.nextTag
@@ -155,19 +156,17 @@ func (p *Pipeline) AddPart(c *Command, now time.Duration) {
 	c.traits, c.Tag, c.whole, c.arrival, c.DispatchedAt = part, Untagged, p.count, p.arrival, now
 }
 
-// Turn returns that of the latest command.
-func (p *Pipeline) Turn() call.Turn {
-	turn := call.Turn{
-		Refusals: &p.shared, Number: p.count, Since: p.since,
-		Declared: p.mode >= Tagged, InRuns: p.mode >= Runs, Concurrent: p.mode == ConcurrentRuns, Patient: p.IsPatient(0),
-	}
+// SetTurn makes a turn that of the latest command.
+func (p *Pipeline) SetTurn(turn *call.Turn) {
+	*turn = call.Turn{}
+	turn.Refusals, turn.Number, turn.Since = &p.shared, p.count, p.since
+	turn.Declared, turn.InRuns, turn.Concurrent, turn.Patient = p.mode >= Tagged, p.mode >= Runs, p.mode == ConcurrentRuns, p.IsPatient(0)
 	if turn.Since == 0 || turn.Since > turn.Number {
 		turn.Since = turn.Number
 	}
 	if p.declared.has(turn.Number) && (!broken.Enabled || !broken.Rule("C4 TALLOW PIPELINE is ignored")) {
 		turn.Since = min(turn.Since, p.declared.first)
 	}
-	return turn
 }
 
 // Describe says what kind of command the latest one is, before it is admitted. Key is its first.

@@ -192,7 +192,7 @@ func (c *Call) LacksCounts() bool { return c.Kind == Command && c.err == nil && 
 func (c *Call) endDecoding(err error) {
 	c.decoded, c.err = true, err
 	if err == nil && c.RequestID != nil {
-		c.ID, c.err = requestid.Parse(c.RequestID)
+		c.err = c.ID.Set(c.RequestID)
 	}
 	if c.err == nil && c.StepHeader != nil {
 		c.decodeStep()

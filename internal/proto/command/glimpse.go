@@ -1,5 +1,7 @@
 package command
 
+import "lanternfall.example/tallow/internal/base/wire"
+
 // A Glimpse is the start of a command in a payload.
 type Glimpse struct {
 	// Command lacks its keys unless it is whole.
@@ -11,7 +13,8 @@ type Glimpse struct {
 // Glimpses describes a payload, however long, in bounded memory: by so many commands at most, with so many arguments each.
 // Scripts are as a client may send them. Length is that of a block, or else zero.
 func Glimpses(payload []byte, most int) (glimpses []Glimpse, length int) {
-	flags, _, _, in, ok := decodeHeader(payload)
+	var in wire.Reader
+	flags, _, _, ok := decodeHeader(payload, &in)
 	if !ok {
 		return nil, 0
 	}

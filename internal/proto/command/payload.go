@@ -219,7 +219,8 @@ func (c *Call) DecodeShort(payload []byte) error {
 }
 
 func (c *Call) decode(payload []byte, mostArguments int) error {
-	flags, requestID, idWatch, in, ok := decodeHeader(payload)
+	var in wire.Reader
+	flags, requestID, idWatch, ok := decodeHeader(payload, &in)
 	if !ok {
 		return ErrBadPayload
 	}
@@ -309,11 +310,13 @@ func (c *Call) decodeWatches(watches []byte, most int) error {
 	return nil
 }
 
-func decodeHeader(payload []byte) (flags payloadFlags, requestID []byte, idWatch uint64, rest wire.Reader, ok bool) {
+// decodeHeader leaves rest at what follows the header.
+func decodeHeader(payload []byte, rest *wire.Reader) (flags payloadFlags, requestID []byte, idWatch uint64, ok bool) {
 	if len(payload) < 2 || payload[0] != payloadVersion && payload[0] != watchedVersion {
-		return 0, nil, 0, rest, false
+		return 0, nil, 0, false
 	}
-	flags, rest = payloadFlags(payload[1]), wire.NewReader(payload[2:])
+	flags = payloadFlags(payload[1])
+	rest.Reset(payload[2:])
 	if flags&flagPop != 0 {
 		rest.Bytes()
 	}
@@ -322,9 +325,9 @@ func decodeHeader(payload []byte) (flags payloadFlags, requestID []byte, idWatch
 	}
 	if payload[0] == watchedVersion {
 		idWatch = rest.Uint()
-		return flags, requestID, idWatch, rest, idWatch != 0 && flags&(flagRequestID|flagStep) == flagRequestID
+		return flags, requestID, idWatch, idWatch != 0 && flags&(flagRequestID|flagStep) == flagRequestID
 	}
-	return flags, requestID, 0, rest, flags&flagPop == 0 || flags&flagStep == 0
+	return flags, requestID, 0, flags&flagPop == 0 || flags&flagStep == 0
 }
 
 // decodeStart reads what precedes a command's arguments, and returns their number.
@@ -356,13 +359,13 @@ func (c *Call) decodeCommand(in *wire.Reader, mostArguments int) (fits bool) {
 	if count > mostArguments-first {
 		return false
 	}
-	c.args = slices.Grow(c.args, count)
-	c.args = append(c.args, next.Spec.nameBytes)
-	for left := announced; left > 0 && in.Err() == nil; left-- {
-		c.args = append(c.args, in.Bytes())
+	c.args = slices.Grow(c.args, count)[:first+count]
+	args := c.args[first : first+count : first+count]
+	args[0] = next.Spec.nameBytes
+	for i := 1; i < count; i++ {
+		args[i] = in.Bytes()
 	}
-	next.Args = c.args[first:len(c.args):len(c.args)]
-	if !next.Spec.AcceptsCount(len(next.Args)) {
+	if next.Args = args; in.Err() != nil || uint64(count-1) != announced || !next.Spec.AcceptsCount(count) {
 		in.Fail()
 		return true
 	}

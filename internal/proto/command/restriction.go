@@ -48,7 +48,8 @@ func (c *Call) RestrictStep(payload, permissions []byte) []byte {
 	if !c.runsScripts {
 		return payload
 	}
-	_, _, _, in, _ := decodeHeader(payload)
+	var in wire.Reader
+	decodeHeader(payload, &in)
 	_, _, _ = in.Bytes(), in.Bytes(), in.Uint() // the step's header, the watches and the count
 	restricted := bytes.Clone(payload[:len(payload)-in.Len()])
 	for i := range c.Commands {

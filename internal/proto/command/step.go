@@ -37,7 +37,8 @@ func StepHeaderOf(payload []byte) []byte {
 	if len(payload) < 2 || payload[0] != payloadVersion || payloadFlags(payload[1])&flagStep == 0 {
 		return nil
 	}
-	_, _, _, in, _ := decodeHeader(payload)
+	var in wire.Reader
+	decodeHeader(payload, &in)
 	return in.Bytes()
 }
 

@@ -14,17 +14,13 @@ type Capacity struct {
 	Node string
 }
 
-// Least returns what both of two nodes have. other may be nil.
-func (c Capacity) Least(other *Capacity) Capacity {
-	if other == nil {
-		return c
-	}
+// LowerTo makes c what both of two nodes have.
+func (c *Capacity) LowerTo(other *Capacity) {
 	if other.Growth < c.Growth {
 		c.Growth, c.Node = other.Growth, other.Node
 	}
 	c.Spare = min(c.Spare, other.Spare)
 	c.SortedSet = min(cmp.Or(c.SortedSet, other.SortedSet), cmp.Or(other.SortedSet, c.SortedSet))
-	return c
 }
 
 // A DiskClaim is the disk space that a write asks of each of its replicas.

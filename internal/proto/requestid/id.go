@@ -4,6 +4,7 @@ package requestid
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"strings"
 	"unicode"
@@ -60,9 +61,16 @@ const (
 )
 
 // Parse finds the time in an ID. The result aliases text.
-func Parse(text []byte) (ID, error) {
+func Parse(text []byte) (id ID, err error) {
+	err = id.Set(text)
+	return id, err
+}
+
+// Set is Parse in place.
+func (id *ID) Set(text []byte) (err error) {
 	if IsKept(text) {
-		return parseKept(text)
+		*id, err = parseKept(text)
+		return err
 	}
 	// The UUID goes first, because one may begin with eight decimal digits and a dash.
 	time, ok := uuidTime(text)
@@ -73,19 +81,38 @@ func Parse(text []byte) (ID, error) {
 		time, ok = ulidTime(text)
 	}
 	if !ok || len(text) > MaxLength {
-		return ID{}, ErrMalformed
+		*id = ID{}
+		return ErrMalformed
 	}
-	return ID{Text: text, Time: time}, nil
+	id.Text, id.Time, id.Keep = text, time, 0
+	return nil
 }
 
 func decimalTime(text []byte) (time int64, ok bool) {
-	for i, digit := range text[:min(len(text), maxTimeDigits+1)] {
-		if digit < '0' || digit > '9' {
-			return time, digit == '-' && i > 0 && i < len(text)-1 && !hasUUIDDashes(text)
+	i := 0
+	if len(text) >= 8 {
+		time, i = leadingEight(binary.LittleEndian.Uint64(text))
+	}
+	for end := min(len(text), maxTimeDigits+1); i < end; i++ {
+		digit := text[i] - '0'
+		if digit > 9 {
+			return time, text[i] == '-' && i > 0 && i < len(text)-1 && !hasUUIDDashes(text)
 		}
-		time = time*10 + int64(digit-'0')
+		time = time*10 + int64(digit)
 	}
 	return 0, false
+}
+
+// leadingEight returns the value of eight characters, and 8, if all are decimal digits. It joins them in pairs, three times.
+func leadingEight(word uint64) (value int64, digits int) {
+	const ones = 0x0101010101010101
+	word ^= '0' * ones
+	if (word|(word+6*ones))&(0xf0*ones) != 0 {
+		return 0, 0
+	}
+	word = (word*10 + word>>8) & 0x00ff00ff00ff00ff
+	word = (word*100 + word>>16) & 0x0000ffff0000ffff
+	return int64(uint32(word*10000 + word>>32)), 8
 }
 
 // hasUUIDDashes also catches other UUID versions, which must not pass for a time in 1970.

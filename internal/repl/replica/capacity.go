@@ -39,9 +39,12 @@ func (h *Host) TellCapacity(capacity replog.Capacity) {
 // is valid until the next call for any replica.
 func (r *Replica) FollowersCapacity() (least *replog.Capacity) {
 	for _, f := range r.lead.followers {
-		if f.limitsWrites() {
-			r.host.leastCapacity = f.peer.capacity.Least(least)
-			least = &r.host.leastCapacity
+		switch {
+		case !f.limitsWrites():
+		case least == nil:
+			least, r.host.leastCapacity = &r.host.leastCapacity, f.peer.capacity
+		default:
+			least.LowerTo(&f.peer.capacity)
 		}
 	}
 	return least
