@@ -25,6 +25,11 @@ func TestMixedFeaturesCatchBrokenRules(t *testing.T) {
 	if output := search(nil, 1); output != "PASS\n" {
 		t.Fatalf("the binary with the hooks fails with nothing broken:\n%s", output)
 	}
+	for _, rule := range []string{"a bundle records request IDs before its last rollback", "a bundle holds a request ID twice"} {
+		if output := run([]string{rule}, "-test.run=^TestNoOutcomeDependsOnWhereBundlesAreCut$"); !strings.Contains(output, "--- FAIL") || strings.Contains(output, "too little") {
+			t.Errorf("not caught: %s", rule)
+		}
+	}
 	for _, rules := range breakages {
 		t.Run(rules[0], func(t *testing.T) {
 			t.Parallel()
@@ -36,15 +41,5 @@ func TestMixedFeaturesCatchBrokenRules(t *testing.T) {
 			}
 			t.Error("not caught")
 		})
-	}
-}
-
-func TestCutsCatchBrokenRules(t *testing.T) {
-	t.Parallel()
-	run := mutate.Build(t)
-	for _, rule := range []string{"a bundle records request IDs before its last rollback", "a bundle holds a request ID twice"} {
-		if output := run([]string{rule}, "-test.run=^TestNoOutcomeDependsOnWhereBundlesAreCut$"); !strings.Contains(output, "--- FAIL") {
-			t.Errorf("not caught: %s", rule)
-		}
 	}
 }

@@ -13,10 +13,16 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // applyInBundles applies entries as a replica does that learns of their commit together. replies may be nil.
 func (n *node) applyInBundles(entries []call.Entry, replies []call.Reply) {
+	n.bundlesTo(testPartition, entries, replies)
+	n.log = append(n.log, entries...)
+}
+
+func (n *node) bundlesTo(id clustermap.PartitionID, entries []call.Entry, replies []call.Reply) {
 	for done := 0; done < len(entries); {
 		var run []call.Committed
 		for i := done; i < len(entries); i++ {
@@ -25,17 +31,16 @@ func (n *node) applyInBundles(entries []call.Entry, replies []call.Reply) {
 				run[i-done].Reply = &replies[i]
 			}
 		}
-		run[0].Call = n.prepare(entries[done].Payload)
+		run[0].Call = n.prepareFor(id, entries[done].Payload)
 		n.onCore(func() {
-			applied, err := n.engine.ApplyBundle(testPartition, run, &n.slice)
+			applied, err := n.engine.ApplyBundle(id, run, &n.slice)
 			n.check(err)
 			if applied == 0 {
-				n.check(n.applyWhole(testPartition, run[0].Entry, run[0].Call, run[0].Reply))
+				n.check(n.applyWhole(id, run[0].Entry, run[0].Call, run[0].Reply))
 			}
 			done += max(applied, 1)
 		})
 	}
-	n.log = append(n.log, entries...)
 }
 
 // replicatedState describes what replicas must agree on, beside their digests.
@@ -53,6 +58,8 @@ type streakMaker struct {
 	node    *node
 	streak  string
 	retries [][]byte
+	// verdict, if set, ends the provisional pop that has locked a key.
+	verdict []byte
 }
 
 func (m *streakMaker) onStreak() []string {
@@ -67,12 +74,33 @@ func (m *streakMaker) onStreak() []string {
 	}
 }
 
+func (m *streakMaker) streakIsGone() (gone bool) {
+	m.node.onCore(func() {
+		key, _ := m.node.engine.Store().Partition(testPartition).Summarize([]byte(m.streak))
+		gone = key.Type == values.TypeNone
+	})
+	return gone
+}
+
 func (m *streakMaker) next() []byte {
 	switch {
-	case m.streak == "" || m.chance(4):
+	case m.streak == "" || m.chance(3) || m.streakIsGone() && m.chance(50):
 		refill := m.refill()
 		m.streak, m.retries = refill[0][1], nil
 		return m.node.block(refill...).AppendPayload(nil)
+	case m.verdict != nil && m.chance(40):
+		verdict := m.verdict
+		m.verdict = nil
+		return verdict
+	case m.verdict == nil && m.chance(1):
+		name, key := m.node.newPopName(), m.oneOf([]string{m.streak, m.key()})
+		finish := twophase.FinishOfPop(name, clustermap.SlotOf(key), m.chance(50))
+		m.verdict = finish.AppendPayload(nil, nil)
+		return m.node.payloadOfPop(name, "TYPE "+key+"; DEL "+key)
+	case m.chance(2) && len(m.retries) > 0:
+		latest := call.New(m.retries[len(m.retries)-1])
+		m.node.check(latest.Decode())
+		return requestFor("DROPREPLY", m.streak, string(latest.RequestID)).Payload
 	case m.chance(5) && len(m.retries) > 0:
 		retry := slices.Clone(m.retries[m.IntN(len(m.retries))])
 		if m.chance(50) {
@@ -96,6 +124,8 @@ func (m *streakMaker) next() []byte {
 		commands = append(commands, []string{"IFUNCHANGED", m.oneOf([]string{m.streak, m.key()}), version})
 	case 3:
 		commands = append(commands, []string{"PEXPIRE", m.streak, "100"})
+	case 8:
+		commands = append(commands, []string{"DEL", m.streak}, []string{"WATCHTOKEN", m.streak}, []string{"SET", m.streak, "1"})
 	case 4, 5, 6, 7:
 		commands = append(commands, []string{"VERSION", m.streak})
 	}
@@ -141,8 +171,8 @@ func TestNoOutcomeDependsOnWhereBundlesAreCut(t *testing.T) {
 		var want []string
 		charged := map[bool]uint64{} // by whether the replica is a backup, which skips reads
 		for range 100 {
-			if m.chance(8) {
-				alone.now += int64(m.IntN(400) - 100)
+			if m.chance(3) {
+				alone.now += int64(m.IntN(1000) - 250)
 			}
 			var reply call.Reply
 			c, before := call.New(m.nextOrGrant()), alone.engine.Stats().Charged
@@ -155,7 +185,7 @@ func TestNoOutcomeDependsOnWhereBundlesAreCut(t *testing.T) {
 		}
 		for i, n := range cutters {
 			before, replies := n.engine.Stats(), make([]call.Reply, len(want))
-			n.slice.Time = []time.Duration{time.Second, 20 * time.Microsecond}[m.IntN(2)] // which ends bundles in the middle of an entry
+			n.slice.Time = []time.Duration{time.Hour, time.Hour, 20 * time.Microsecond}[m.IntN(3)] // which ends bundles in the middle of an entry
 			isBackup := m.chance(30)
 			for to := 0; to < len(want); {
 				from := to
@@ -183,6 +213,7 @@ func TestNoOutcomeDependsOnWhereBundlesAreCut(t *testing.T) {
 			}
 		}
 	}
+	t.Log(bundled, "entries were bundled")
 	if stats := alone.engine.Stats(); bundled < uint64(len(alone.log))/2 || stats.Retries == 0 || stats.Refusals == 0 || stats.GrantsExceeded == 0 {
 		t.Errorf("too little was covered: %d entries in bundles, and %+v", bundled, stats)
 	}

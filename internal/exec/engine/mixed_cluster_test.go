@@ -134,9 +134,7 @@ func (c *smallCluster) catchUp() {
 	for i, log := range c.logs {
 		n, id := c.backup, clustermap.PartitionID(i)
 		n.onCore(func() { log = log[n.engine.Applied(id).Seq:] })
-		for _, entry := range log {
-			n.applyTo(id, entry, n.prepareFor(id, entry.Payload), nil)
-		}
+		n.bundlesTo(id, log, nil)
 	}
 }
 
