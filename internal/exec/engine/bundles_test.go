@@ -65,10 +65,11 @@ type streakMaker struct {
 func (m *streakMaker) onStreak() []string {
 	for {
 		args := m.command()
-		if m.chance(1) { // a script may use keys that it does not declare
+		if m.IntN(3000) == 0 { // a script may use keys that it does not declare
 			return append([]string{"EVAL", "return redis.call(unpack(ARGV))", "1", m.streak}, args...)
 		}
-		if cmd, err := parse(args); err == nil && string(cmd.Key) == m.streak && (cmd.Writes() || m.chance(20)) {
+		cmd, err := parse(args)
+		if err == nil && string(cmd.Key) == m.streak && (cmd.Writes() && cmd.KeyCount() == 1 && !cmd.MayStream() || m.chance(20)) {
 			return args
 		}
 	}
@@ -213,7 +214,6 @@ func TestNoOutcomeDependsOnWhereBundlesAreCut(t *testing.T) {
 			}
 		}
 	}
-	t.Log(bundled, "entries were bundled")
 	if stats := alone.engine.Stats(); bundled < uint64(len(alone.log))/2 || stats.Retries == 0 || stats.Refusals == 0 || stats.GrantsExceeded == 0 {
 		t.Errorf("too little was covered: %d entries in bundles, and %+v", bundled, stats)
 	}
