@@ -58,7 +58,7 @@ type streakMaker struct {
 	node    *node
 	streak  string
 	retries [][]byte
-	// verdict, if set, ends the provisional pop that has locked a key.
+	// verdict ends the latest provisional pop, which may have locked a key.
 	verdict []byte
 }
 
@@ -75,25 +75,21 @@ func (m *streakMaker) onStreak() []string {
 	}
 }
 
-func (m *streakMaker) streakIsGone() (gone bool) {
-	m.node.onCore(func() {
-		key, _ := m.node.engine.Store().Partition(testPartition).Summarize([]byte(m.streak))
-		gone = key.Type == values.TypeNone
-	})
-	return gone
-}
-
 func (m *streakMaker) next() []byte {
+	var isGone, isLocked bool
+	m.node.onCore(func() {
+		p := m.node.engine.Store().Partition(testPartition)
+		key, _ := p.Summarize([]byte(m.streak))
+		isGone, isLocked = key.Type == values.TypeNone, p.Blocks().HasLocks()
+	})
 	switch {
-	case m.streak == "" || m.chance(3) || m.streakIsGone() && m.chance(50):
+	case m.streak == "" || m.chance(3) || isGone && m.chance(50):
 		refill := m.refill()
 		m.streak, m.retries = refill[0][1], nil
 		return m.node.block(refill...).AppendPayload(nil)
-	case m.verdict != nil && m.chance(40):
-		verdict := m.verdict
-		m.verdict = nil
-		return verdict
-	case m.verdict == nil && m.chance(1):
+	case isLocked && m.chance(40):
+		return m.verdict
+	case !isLocked && m.chance(1):
 		name, key := m.node.newPopName(), m.oneOf([]string{m.streak, m.key()})
 		finish := twophase.FinishOfPop(name, clustermap.SlotOf(key), m.chance(50))
 		m.verdict = finish.AppendPayload(nil, nil)
