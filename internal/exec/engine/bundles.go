@@ -107,7 +107,7 @@ func isShort(c *call.Call) bool {
 func keepsToKey(c *call.Call, key []byte) bool {
 	for i := range c.Commands {
 		cmd := &c.Commands[i]
-		if cmd.KeyCount() != 1 || !bytes.Equal(cmd.Key, key) || cmd.Spec.Is(command.RunsScript|command.Publishes|command.FollowsPatterns) {
+		if cmd.KeyCount() != 1 || !bytes.Equal(cmd.Key, key) || cmd.Spec.Is(command.RunsScript|command.Publishes|command.FollowsPatterns|command.FeedsCopies) {
 			return false
 		}
 	}
