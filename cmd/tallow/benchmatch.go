@@ -34,7 +34,7 @@ type benchMatchCommand struct {
 	Busiest  float64       `group:"Load" default:"10" help:"Percent of the matches that have the busiest player. With 0, all players are alike."`
 	Boards   int           `group:"Load" default:"1" help:"Boards on which a match scores, up to 3."`
 	Separate bool          `group:"Load" help:"Send a block for each slot, which is not atomic, to compare."`
-	Gateway  string        `group:"Store" placeholder:"HOST:PORT" help:"Where the game servers of the target tallow-gateway connect."`
+	Gateway  string        `group:"Store" placeholder:"ADDRS" help:"Where the game servers of the target tallow-gateway connect, in turn."`
 }
 
 func (c *benchMatchCommand) Run(ctx context.Context) error {

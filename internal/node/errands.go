@@ -17,7 +17,7 @@ import (
 // step's outcome goes with a later answer, so one partition without a quorum delays no other. Both are strings and varints:
 //
 //	steps     | payload ... |
-//	outcomes  | ( payload | outcome, or 0 after an error ) ... |
+//	outcomes  | ( payload | outcome, or 0 after an error | its order, if it is Ordered ) ... |
 const (
 	purposeSweep peer.Purpose = "sweep"
 	errandWait                = 50 * time.Millisecond
@@ -105,6 +105,9 @@ func (d *errandDesk) end(request *call.Request) {
 		answer, _ = twophase.ParseAnswer(reply.Bytes) // this node has made it
 	}
 	d.outcomes = wire.AppendUint(wire.AppendBytes(d.outcomes, request.Payload), uint64(answer.Outcome))
+	if answer.Outcome == twophase.Ordered {
+		d.outcomes = answer.Order.Append(d.outcomes)
+	}
 	if delete(d.running, string(request.Payload)); len(d.running) == 0 {
 		select {
 		case d.idle <- struct{}{}:

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -35,6 +36,7 @@ func (n *Node) sweepBlocks() {
 		return
 	}
 	var errands []twophase.Errand
+	s.HoldsUp = func(lock *twophase.Lock) bool { return n.host.HoldsUp(lock.Slot.Partition(len(m.Partitions)), lock) }
 	for id, records := range n.engine.AllBlocks() {
 		errands = s.Visit(errands, records, func() bool { return m.Partitions[id].Leader == n.self }, now)
 	}
@@ -113,16 +115,19 @@ func (n *Node) gatherErrands(queue <-chan twophase.Errand, sent map[string][]two
 }
 
 func (n *Node) hearErrands(outcomes []byte, sent map[string][]twophase.Errand) {
-	for in := wire.NewReader(outcomes); in.Len() > 0; {
-		payload, outcome := string(in.Bytes()), twophase.Outcome(in.Uint())
+	for in := wire.NewReader(bytes.Clone(outcomes)); in.Len() > 0; {
+		payload, answer := string(in.Bytes()), twophase.Answer{Outcome: twophase.Outcome(in.Uint())}
+		if answer.Outcome == twophase.Ordered {
+			answer.Order = twophase.ReadOrder(&in)
+		}
 		errands := sent[payload]
-		if delete(sent, payload); outcome == 0 {
+		if delete(sent, payload); answer.Outcome == 0 {
 			continue
 		}
 		for _, errand := range errands {
 			n.Post(func() {
 				n.sweeps.freed += oneIf(errand.Kind == twophase.GiveUp)
-				n.sendErrands(errand.Next(outcome))
+				n.sendErrands(errand.Next(&answer))
 			})
 		}
 	}

@@ -48,6 +48,8 @@ type pending struct {
 	arrived, started time.Duration
 	// at is a write's entry, or the end of the log when a read ran.
 	at clustermap.Position
+	// heldAt is where the log ended when it was last held, if this replica led then.
+	heldAt clustermap.Position
 	// round is the one whose echo confirms a read.
 	round uint64
 	// place is how many entries were unapplied once a write had been logged.

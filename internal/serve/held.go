@@ -7,6 +7,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // Requests that have not started wait in one queue for each connection, called a flow, which keeps its order. Flows take
@@ -24,7 +25,8 @@ type flow struct {
 	// movedAt is when it began, or last had a request started.
 	movedAt time.Duration
 	// place orders those that wait for locks, during a review.
-	place int64
+	place     int64
+	lastStart lastStart
 }
 
 // An obstacle is why a request cannot start.
@@ -138,11 +140,14 @@ func (a *admission) hold(p pending, why obstacle) {
 			q.flows = map[uint64]*flow{}
 		}
 		f = h.newFlow()
-		f.key, f.movedAt = key, p.arrived
+		f.key, f.movedAt, f.lastStart = key, p.arrived, lastStart{}
 		q.flows[key] = f
 		q.listFor(why).Push(f)
 	} else if f.prepared == f.requests.Len() && f.prepared < prepareAhead {
 		a.retry() // so that this one's data is loaded beside that of the others
+	}
+	if p.heldAt = (clustermap.Position{}); r.lead != nil {
+		p.heldAt = clustermap.Position{Epoch: r.Epoch(), Seq: r.End().Seq}
 	}
 	f.requests.Push(p)
 	q.count++
@@ -244,6 +249,7 @@ func (a *admission) giveTurn(list *fifo.Queue[*flow]) (more bool) {
 		}
 		if why == none {
 			a.popHeld(f)
+			a.noteStartIn(f, p.ticket)
 			f.movedAt, a.held.movedAt, started = h.now, h.now, true
 			r.shedder.noteMove(waited)
 		} else if why.holdsOnlyRun() && flowKey(p.Request, why) != f.key {

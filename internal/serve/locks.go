@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -29,6 +30,8 @@ type lockGate struct {
 	isReviewDue bool
 	// expectsPops says that the last review kept requests behind pops that it let go. If one finds its key empty, they need another.
 	expectsPops bool
+	// judged is the ticket of the last request that the gate has seen, and judgedKey the hash of its first key.
+	judged, judgedKey uint64
 	// lastPop and lastPrepare are the latest of each in the log.
 	lastPop, lastPrepare clustermap.Seq
 }
@@ -102,7 +105,7 @@ func (a *admission) visitor(p *pending, logged bool) twophase.Visitor {
 	arrived := now - (h.now - p.arrived).Milliseconds()
 	return twophase.Visitor{
 		Call: &c.Call, Step: c.Step, PopName: p.PopName, WasPutOff: p.wasPutOff,
-		Met: c.LockedKey, Found: c.FoundLocks, Logged: logged, Arrived: arrived, Now: now,
+		Met: c.LockedKey, Found: c.FoundLocks, Logged: logged, Arrived: arrived, Now: now, Level: a.replica.LoggedLevel(),
 	}
 }
 
@@ -110,7 +113,47 @@ func (a *admission) visitor(p *pending, logged bool) twophase.Visitor {
 func (a *admission) waitingVisitor(p *pending, logged bool) twophase.Visitor {
 	v := a.visitor(p, logged)
 	v.StackLimit, v.Place = a.stackLimit(p), twophase.Place{Order: a.placeInLine(p), Ticket: p.ticket}
+	if p.Call.Step == nil && p.Wait == nil {
+		v.ArrivedAfter = a.arrivedAfter(p)
+	}
 	return v
+}
+
+// A lastStart is where the log ended when a flow last had a request started. key is the hash of that one's first, or zero.
+type lastStart struct {
+	at  clustermap.Position
+	key uint64
+}
+
+func (a *admission) noteStartIn(f *flow, ticket uint64) {
+	if r := a.replica; a.gate != nil && r.lead != nil {
+		if f.lastStart = (lastStart{at: clustermap.Position{Epoch: r.Epoch(), Seq: r.End().Seq}}); a.gate.judged == ticket {
+			f.lastStart.key = a.gate.judgedKey
+		}
+	}
+}
+
+func hashOfFirstKey(c *call.Call) uint64 {
+	key, _ := c.FirstKey()
+	return xxh3.Hash(key)
+}
+
+// arrivedAfter returns the last entry whose share a request must wait for (G4). It counts as arriving no sooner than the one before
+// it in its flow has started, since that may have seen a later block. On the same key that can't be, so a pipeline waits only once.
+func (a *admission) arrivedAfter(p *pending) clustermap.Seq {
+	r := a.replica
+	f := a.held.flows[flowKey(p.Request, lockedKey)]
+	if f == nil || f.requests.Len() == 0 || f.requests.Front().ticket != p.ticket {
+		return r.End().Seq
+	}
+	after := r.Marker()
+	if p.heldAt.Epoch == r.Epoch() {
+		after = max(after, p.heldAt.Seq)
+	}
+	if f.lastStart.at.Epoch == r.Epoch() && f.lastStart.key != hashOfFirstKey(p.Call) {
+		after = max(after, f.lastStart.at.Seq)
+	}
+	return after
 }
 
 func isCommand(c *call.Call) bool {
@@ -120,15 +163,20 @@ func isCommand(c *call.Call) bool {
 // judgeLocks returns the gate's verdict on a prepared request.
 func (a *admission) judgeLocks(p *pending, logged bool) twophase.Verdict {
 	gate, records := a.closedGate()
-	if gate == nil || p.IsProbe || !isCommand(p.Call) {
+	if p.Call.PassesAfter = 0; gate == nil || p.IsProbe || !isCommand(p.Call) {
 		return twophase.Pass
 	}
 	visitor := a.waitingVisitor(p, logged)
-	if a.gate.isReviewDue && logged && p.Call.Step == nil && gate.IsWanted(&visitor) {
+	mayJump := a.gate.isReviewDue && logged && p.Call.Step == nil && gate.IsWanted(&visitor)
+	verdict := gate.Judge(records, &visitor)
+	p.Call.FoundLocks, a.gate.judged, a.gate.judgedKey = visitor.Found, p.ticket, hashOfFirstKey(p.Call)
+	switch {
+	case verdict == twophase.PassAhead:
+		p.Call.PassesAfter = visitor.ArrivedAfter
+		return twophase.Pass
+	case mayJump:
 		return twophase.Hold // or it would pass those who have waited
 	}
-	verdict := gate.Judge(records, &visitor)
-	p.Call.FoundLocks = visitor.Found
 	return verdict
 }
 
@@ -162,6 +210,12 @@ func (a *admission) noteSkippedSteps(skipped []pending) {
 			skipped[i].ticket = 0
 		}
 	}
+}
+
+// HoldsUp reports whether later shares wait for the Finish of one of a partition's locks.
+func (h *Host) HoldsUp(id clustermap.PartitionID, lock *twophase.Lock) bool {
+	r := h.partition(id)
+	return r != nil && r.admission.gate != nil && r.admission.currentGate().HoldsUp(lock)
 }
 
 // FollowsClosely has a backup apply a Finish together with its Prepare, while the lock is in the

@@ -38,7 +38,9 @@ func (p *lockingPrimary) Apply(_ clustermap.PartitionID, e *call.Entry, c *call.
 		p.records = p.records.WithLock(twophase.NewLock(c.Payload, &c.Call, twophase.StepOfPop(&c.Call), twophase.Terms{Version: uint64(e.Seq)}))
 	case c.Step == nil:
 	case c.Step.Kind == twophase.Prepare:
-		p.records = p.records.WithLock(twophase.NewLock(c.Payload, &c.Call, c.Step, twophase.Terms{}))
+		lock := twophase.NewLock(c.Payload, &c.Call, c.Step, twophase.Terms{Version: uint64(e.Seq), Settings: clustermap.Settings{Level: clustermap.NewestLevel}})
+		lock.Seq = e.Seq
+		p.records = p.records.WithLock(lock)
 	default:
 		lock := p.records.LockOf(c.Step)
 		if lock != nil && !c.Step.Commit {

@@ -107,6 +107,8 @@ func payloadToLog(p *pending) []byte {
 	}
 	if request.PopName != nil {
 		payload = command.NamePop(payload, request.PopName, p.follows)
+	} else if after := p.Call.PassesAfter; after != 0 {
+		payload = command.RunAhead(payload, after)
 	}
 	return payload
 }

@@ -22,7 +22,9 @@ type contention struct {
 	waitsAtPivot bool
 	// sparesPivot says that the pivot can't be locked in turn, and hasHotPivot that this is because of a board.
 	sparesPivot, hasHotPivot bool
-	pauses                   int
+	// hasProbed says that the last attempt has asked about that.
+	hasProbed bool
+	pauses    int
 }
 
 const (
@@ -115,17 +117,24 @@ func (a *attempt) letsDecisionWait() bool {
 
 // meetHotBoard makes the board's slot an unlocked pivot, if it may.
 func (a *attempt) meetHotBoard(s *share, refusal []byte) {
-	switch mayBeRetried := a.writes && (a.givenID != nil || !a.HidesOwnID); {
+	switch {
 	case s.isLockedInAnyOrder():
 		a.noteRefusal(errorReply(errLocksHotBoard))
 	case a.hasHotPivot:
 		a.noteRefusal(refusal)
-	case s != a.pivot() && mayBeRetried && !broken.Rule("T15 a block with a request ID changes its pivot without a referral"):
-		a.referTo(s)
 	default:
-		a.pivotKey, a.hasHotPivot, a.tried = s.key, true, nil
-		a.retrySparingPivot()
+		a.movePivot(s)
 	}
+}
+
+func (a *attempt) movePivot(s *share) {
+	if mayBeRetried := a.writes && (a.givenID != nil || !a.HidesOwnID); s != a.pivot() && mayBeRetried &&
+		!broken.Rule("T15 a block with a request ID changes its pivot without a referral") {
+		a.referTo(s)
+		return
+	}
+	a.pivotKey, a.hasHotPivot, a.tried = s.key, true, nil
+	a.retrySparingPivot()
 }
 
 // choosesToLockPivot reports whether contention or expiry gives the pivot a lock, and with it the limits of the other slots.

@@ -43,12 +43,14 @@ func (a *attempt) decide() {
 		step.RefusalAfter, _ = slices.BinarySearch(pivot.calls, a.failedAt)
 		a.timeDecision(&step)
 	}
-	if a.failure == nil {
+	if a.isOpen {
+		step.IsOpen, step.Writers = true, a.openWriters()
+	} else if a.failure == nil {
 		step.Around = a.around()
-	}
-	for _, s := range a.shares {
-		if a.failure == nil && s.isWriter() {
-			step.Writers = append(step.Writers, s.slot)
+		for _, s := range a.shares {
+			if s.isWriter() {
+				step.Writers = append(step.Writers, s.slot)
+			}
 		}
 	}
 	step.Wait = a.letsDecisionWait()
@@ -111,6 +113,11 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 		a.lackWord(d.Err)
 		return
 	}
+	receipt, hasReceipt := twophase.ParseReceipt(word.Reply)
+	if word.Outcome == twophase.Ordered {
+		a.collect(word.Order, receipt)
+		return
+	}
 	// The pivot bars what it does not commit (T7). But it may have forgotten a commit by another copy, and kept only its reply.
 	hasUnseenCopy := a.effect == undecided
 	if a.phase, a.effect = ended, unchanged; word.Outcome == twophase.Committed {
@@ -118,6 +125,8 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 	}
 	a.unlock(word.Outcome == twophase.Committed)
 	switch message := resp.ErrorMessage(word.Reply); {
+	case hasReceipt && !a.isProgram && a.writes:
+		a.collectEarlier(receipt)
 	case word.Outcome == twophase.LacksKey:
 		a.retryHolding(word.Reply)
 	case hasUnseenCopy && strings.HasPrefix(message, "IDEXPIRED"): // the reply has been forgotten too
@@ -140,6 +149,7 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 	case word.Outcome == twophase.Locked && a.hold != nil:
 		a.retryWithoutHold()
 	case word.Outcome == twophase.Locked:
+		a.Boards.forget(a)
 		a.retry(a.pauseUnless(a.meetLockedPivot()))
 	default:
 		a.endUncommitted()

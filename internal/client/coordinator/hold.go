@@ -36,24 +36,11 @@ func (a *attempt) holdPivot() {
 
 // meetRefusedHold takes a vote against the hold, which says nothing of the block.
 func (a *attempt) meetRefusedHold(vote twophase.Answer) {
-	if vote.Outcome == twophase.Hot && a.noteHotBoard(a.hold, vote.FailedAt) {
+	if vote.Outcome == twophase.Hot && a.noteHotBoard(a.hold, vote) != nil {
 		a.retrySparingPivot()
 	} else {
 		a.retryWithoutHold()
 	}
-}
-
-// noteHotBoard takes a board's place among the keys of a share, and reports whether it has one there.
-func (a *attempt) noteHotBoard(s *share, place int) bool {
-	var keys [][]byte
-	for _, watch := range s.watches {
-		keys = append(keys, watch.Key)
-	}
-	if keys = append(keys, s.keys()...); place < 0 || place >= len(keys) {
-		return false
-	}
-	a.hotBoards = append(a.hotBoards, keys[place])
-	return true
 }
 
 // mostUnnamedInHold bounds the undeclared keys that a hold takes on, each of which costs an attempt.

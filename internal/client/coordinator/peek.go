@@ -12,6 +12,7 @@ import (
 // of those rounds had its keys locked or changed by the third. So all the replies hold for the instant of the pivot's.
 
 // mostPeeks is how often a transaction tries that. Keys that keep changing need locks, which give it a turn.
+// One whose shares will be open tries only once, since those turn no writer away either.
 const mostPeeks = 2
 
 // The rounds of an attempt that peeks.
@@ -22,7 +23,7 @@ const (
 )
 
 func (t *Transaction) mayPeek() bool {
-	if t.peeks >= mostPeeks || t.isProgram || len(t.Watches) > 0 || len(t.contended) > 0 || t.convoy != nil {
+	if t.peeks >= mostPeeks || t.peeks > 0 && t.opens() || t.isProgram || len(t.Watches) > 0 || len(t.contended) > 0 || t.convoy != nil {
 		return false
 	}
 	for i := range t.Commands {
@@ -37,7 +38,9 @@ func (t *Transaction) mayPeek() bool {
 func (a *attempt) peek() {
 	for ; a.phase == preparing && a.votesDue == 0; a.peekRound++ {
 		if a.peekRound == checkOthers && !a.peeksAgree() {
-			a.lockKeysFirst()
+			if !a.opens() {
+				a.lockKeysFirst()
+			}
 			a.stopPeeking(a.peeks + 1)
 			return
 		}

@@ -39,6 +39,9 @@ func (a *attempt) advance() {
 		case a.refusal != nil:
 			a.refuse(a.refusal)
 		case a.prepareStale():
+		case a.isOpen && !a.settleOpenness():
+			a.abortAlone()
+			a.retry(a.pauseUnless(a.votes))
 		case a.needsTrial():
 			a.tryPivot()
 		case a.revote():
@@ -71,7 +74,9 @@ func (a *attempt) prepareStale() (needed bool) {
 }
 
 func (a *attempt) prepare(s *share, wait bool) {
-	m := s.asking(twophase.Step{Kind: twophase.Prepare, Identity: a.identity, Pivot: a.pivot().slot, Round: s.rounds, Wait: wait, Time: a.time})
+	m := s.asking(twophase.Step{
+		Kind: twophase.Prepare, Identity: a.identity, Pivot: a.pivot().slot, Round: s.rounds, Wait: wait, Time: a.time, IsOpen: a.isOpen, MayHoldBoard: s.heat >= leastHot,
+	})
 	if m == nil {
 		a.refusal = s.withCure(errorReply(twophase.ErrShareTooLarge))
 		return
@@ -84,6 +89,7 @@ func (a *attempt) prepare(s *share, wait bool) {
 
 func (a *attempt) takeVote(s *share, vote twophase.Answer, d Delivery) {
 	newlyContended := vote.Outcome == twophase.Locked && a.noteContended(s)
+	namesBoard := vote.Outcome == twophase.Hot && s != a.hold && a.noteHotBoard(s, vote) != nil
 	if a.phase != preparing {
 		return
 	}
@@ -99,7 +105,7 @@ func (a *attempt) takeVote(s *share, vote twophase.Answer, d Delivery) {
 		return
 	}
 	switch vote.Outcome {
-	case twophase.Agreed, twophase.Failed:
+	case twophase.Agreed, twophase.Failed, twophase.Opened:
 		a.count(s, vote)
 	case twophase.Refused:
 		if s.mayLackKey(vote) {
@@ -111,8 +117,12 @@ func (a *attempt) takeVote(s *share, vote twophase.Answer, d Delivery) {
 	case twophase.LacksKey:
 		a.addUnnamed(s, vote.Reply)
 	case twophase.Hot:
-		a.noteHotBoard(s, vote.FailedAt)
-		a.meetHotBoard(s, vote.Reply)
+		if isNews := namesBoard && s.heat < leastHot && a.canOpen(); isNews {
+			a.abortAlone()
+			a.retry(0)
+		} else {
+			a.meetHotBoard(s, vote.Reply)
+		}
 	case twophase.Locked, twophase.Ended:
 		a.abortAlone()
 		a.retry(a.pauseUnless(newlyContended))
@@ -140,9 +150,10 @@ func (a *attempt) count(s *share, vote twophase.Answer) {
 	}
 	a.voteBytes += len(vote.Reply) - s.voteBytes
 	s.voteBytes, s.span, s.isUntimed, s.failure = len(vote.Reply), vote.Span, vote.Span.From == 0, nil
-	switch {
+	switch s.isOpen = vote.Outcome == twophase.Opened; {
 	case a.voteBytes > maxReplyBytes:
 		a.refuse(errorReply(errVotesTooLarge))
+	case s.isOpen:
 	case vote.Outcome == twophase.Agreed:
 		calls := s.calls
 		for reply := range vote.Replies() {

@@ -19,6 +19,9 @@ const (
 	preparing phase = iota
 	// asking waits for the pivot's word.
 	asking
+	// collecting waits for the replies of open shares, and probing to learn whether the pivot is hot.
+	collecting
+	probing
 	ended
 )
 
@@ -45,6 +48,7 @@ type attempt struct {
 	instant
 	trial
 	decision
+	collection
 }
 
 // A call is a command within one slot.
@@ -73,6 +77,9 @@ type share struct {
 	held [][]byte
 	// isDeferred marks the pivot's share while that is to run with the decision, and take no lock.
 	isDeferred bool
+	// isOpen says that its slot has opened it.
+	isOpen bool
+	heat   heat
 	// mustLock says that a command across slots needs the share's vote, even if it is the pivot's.
 	mustLock bool
 	// isStale says that the share has changed since its slot was last asked to vote.
@@ -132,7 +139,12 @@ func (a *attempt) begin() {
 			a.peek()
 			return
 		}
+		canOpen := a.canOpen()
+		if canOpen && !a.keepsPivot() {
+			return
+		}
 		a.avoidCrossing()
+		a.isOpen = canOpen && a.pivot().isDeferred && a.pivotsOnBoard()
 	}
 	a.holdPivot()
 	a.advance()

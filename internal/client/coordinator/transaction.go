@@ -2,7 +2,7 @@
 // nothing: a Host carries its messages and keeps its time, so the Go client, the gateway and the simulator all run this code.
 //
 // A Transaction makes attempts. Each deals the commands out to their slots (share.go), has them vote (prepare.go), and
-// asks the pivot to decide (decide.go), which a hot board may move (referral.go).
+// asks the pivot to decide (decide.go), which a hot board may move (boards.go, referral.go). The shares of a board's blocks are open, and run only then (open.go).
 // contention.go says what waits for a lock, and instant.go when the block acts. A command that itself spans slots
 // becomes several, of which the later depend on the votes for the earlier (program.go, split.go, carry.go, scripts.go).
 // Transactions that want the same keys run together (lines.go, convoy.go, replay.go). One that only reads may need no lock (peek.go).
@@ -32,8 +32,9 @@ type Request struct {
 	PopsAgain bool
 	// Referral, if set, is stored under the request ID and becomes the reply, if a limit keeps the block from running.
 	Referral command.Error
-	// Crossings and Lines are shared by a client's transactions, and may be nil.
+	// Crossings, Boards and Lines are shared by a client's transactions, and may be nil.
 	Crossings *Crossings
+	Boards    *Boards
 	Lines     *Lines
 	// Interpreter, if set, lets the keys of a script span slots too.
 	Interpreter Interpreter
@@ -103,6 +104,8 @@ type Transaction struct {
 	writes             bool
 	// isProgram says that a command spans slots.
 	isProgram bool
+	// votes says that its shares must vote, though they could be open.
+	votes bool
 	// scratchName sets the transaction's temporary keys apart, and seeds its scripts. So each attempt is likely to want the same keys.
 	scratchName []byte
 
@@ -130,6 +133,9 @@ func New(host Host, request Request) *Transaction {
 	t := &Transaction{Request: request, host: host}
 	if t.Crossings == nil {
 		t.Crossings = new(Crossings)
+	}
+	if t.Boards == nil {
+		t.Boards = new(Boards)
 	}
 	if len(t.Watches) > 0 {
 		t.pivotKey = t.Watches[0].Key
@@ -184,6 +190,7 @@ func (t *Transaction) Stop(cause error) {
 		t.answer(Result{Err: cause})
 	case a.withheld != nil:
 		a.release()
+	case a.phase == collecting: // its replies may yet come
 	case t.effect == undecided:
 		a.giveUp()
 	default:
@@ -228,19 +235,21 @@ func (m *Message) Receive(d Delivery) {
 	} else if refusalOf(d.Err) == command.InDoubt {
 		d.Err, d.Repeated = errUnanswered, true
 	}
-	switch a := m.share.attempt; m.Kind {
-	case twophase.Prepare:
+	switch a := m.share.attempt; {
+	case m.Kind == twophase.Prepare && a.phase == probing:
+		a.takeProbe(answer)
+	case m.Kind == twophase.Prepare:
 		a.takeVote(m.share, answer, d)
-	case twophase.Peek:
+	case m.Kind == twophase.Peek:
 		a.takePeek(m.share, answer)
-	case twophase.Finish:
+	case m.Kind == twophase.Finish && a.phase == collecting:
+		a.takeCollected(m.share, answer, d)
+	case m.Kind == twophase.Finish:
 		a.takeFinish(m.share, answer)
+	case m.IsTrial:
+		a.takeTrial(answer, d)
 	default:
-		if m.IsTrial {
-			a.takeTrial(answer, d)
-		} else {
-			a.takeWord(m, answer, d)
-		}
+		a.takeWord(m, answer, d)
 	}
 }
 

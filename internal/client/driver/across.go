@@ -53,7 +53,8 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 	t.takes, t.isAwaited = taking.Takes, taking.Takes && (!t.isPlain || c.pop.isPatient())
 	t.machine = coordinator.New((*host)(t), coordinator.Request{
 		Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.mode == forwarded,
-		Crossings: &c.client.identity.crossings, Lines: &c.client.lines, Interpreter: scripts, PopsAgain: c.popsAgain, Referral: c.referral,
+		Crossings: &c.client.identity.crossings, Boards: &c.client.identity.boards,
+		Lines: &c.client.lines, Interpreter: scripts, PopsAgain: c.popsAgain, Referral: c.referral,
 	})
 
 	t.mu.Lock()

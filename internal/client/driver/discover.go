@@ -25,6 +25,7 @@ type identity struct {
 	waitLines     waitLines
 	pops          popOrder
 	crossings     coordinator.Crossings
+	boards        coordinator.Boards
 
 	lot     atomic.Int64 // picks their edges
 	cluster atomic.Uint64

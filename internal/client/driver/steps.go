@@ -105,7 +105,7 @@ func (s *sentStep) Receive(reply Reply, err error) {
 	if m.Kind == twophase.Finish {
 		c.finishing.Add(-1)
 	}
-	if mayHaveQueued := m.Waits && m.Kind == twophase.Prepare || m.Kind == twophase.Peek; err == nil && !mayHaveQueued && !s.request.isInDoubt() {
+	if mayHaveQueued := m.Waits && m.Kind != twophase.Decide || m.Kind == twophase.Peek; err == nil && !mayHaveQueued && !s.request.isInDoubt() {
 		c.throttle.noteStep(&s.transaction.permit, s.request.submitted, now())
 	}
 	delivery := coordinator.Delivery{Err: err, Repeated: s.request.isInDoubt()}

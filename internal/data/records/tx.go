@@ -54,6 +54,14 @@ func (tx *Tx) Begin(p *Partition) {
 	tx.writable, tx.draft, tx.State = true, p.state, &tx.draft
 }
 
+// OwnState returns the Tx's state, which even a read may then change for itself.
+func (tx *Tx) OwnState() *State {
+	if tx.State != &tx.draft {
+		tx.draft, tx.State = *tx.State, &tx.draft
+	}
+	return tx.State
+}
+
 // Writable reports whether the Tx is open for writing.
 func (tx *Tx) Writable() bool { return tx.writable }
 

@@ -20,6 +20,8 @@ type deadlineWatch struct {
 	// hold is set within UnderHold, and present is then the time that the entry has reached, on the partition's own line.
 	hold    *twophase.Lock
 	present int64
+	// among is set within AmongShares.
+	among *twophase.Lock
 	// See ExpectOnly.
 	expected                   *twophase.Lock
 	hasStrayed, hasReadVersion bool

@@ -248,7 +248,7 @@ func (h Hash) addExpiry(field []byte, unixMilli int64) {
 		k.editExpiries().pack(field, moment)
 		return
 	}
-	if k.tx.IsUnderLock() {
+	if k.tx.lags() {
 		k.reclaimFrom(moment)
 	}
 	size := len(field) + len(k.members().get(field).Value)

@@ -22,6 +22,9 @@ type Locked struct {
 // Blocks returns the partition's locks and commit records.
 func (p *Partition) Blocks() *twophase.Records { return p.State().Blocks }
 
+// Blocks returns them as the Tx has left them.
+func (tx *Tx) Blocks() *twophase.Records { return tx.records.Blocks }
+
 // SetBlocks replaces them.
 func (tx *Tx) SetBlocks(blocks *twophase.Records) {
 	tx.mustBeWritable()
@@ -70,6 +73,12 @@ func (s *Store) AdmitsLock(size, limit int) bool {
 }
 
 func (tx *Tx) mustBeUnlocked(name []byte) {
+	if among := tx.watch.among; among != nil {
+		if !among.Covers(name) {
+			panic(Locked{bytes.Clone(name)})
+		}
+		return
+	}
 	hold := tx.watch.hold
 	if hold != nil && hold.Covers(name) {
 		return
@@ -108,6 +117,24 @@ func (tx *Tx) UnderHold(hold *twophase.Lock, ownTime int64, work func()) {
 	w.hold, w.present, state.OwnTime, state.SetBack = hold, state.OwnTime, ownTime, hold.SetBack
 	defer func() { w.hold, state.OwnTime, state.SetBack = nil, w.present, setBack }()
 	work()
+}
+
+// AmongShares runs work at the time of some keys that open shares hold, with access to those and no others. The Tx must have no key open.
+func (tx *Tx) AmongShares(keys *twophase.Lock, ownTime int64, work func()) {
+	state := tx.records.OwnState()
+	present := state.OwnTime
+	tx.watch.among, state.OwnTime = keys, ownTime
+	defer func() { tx.watch.among, state.OwnTime = nil, present }()
+	work()
+}
+
+// Reach moves the partition's time on to a block's, which another partition's clock has told. It returns the latter on this one's own line.
+func (tx *Tx) Reach(unixMilli int64) (ownTime int64) {
+	tx.mustBeWritable()
+	state := tx.records.State
+	ownTime = state.ToOwnTime(unixMilli)
+	state.OwnTime = max(state.OwnTime, ownTime)
+	return ownTime
 }
 
 // Terms returns those of the entry being applied, as far as the store knows them.
@@ -157,6 +184,9 @@ func (tx *Tx) Rules() *clustermap.Settings {
 // IsUnderLock reports whether UnderLock or UnderHold is running. One replica alone may be trying the former's work, which must change nothing outside the Tx.
 func (tx *Tx) IsUnderLock() bool { return tx.lock != nil || tx.watch.hold != nil }
 
+// lags reports whether the Tx may be running at an earlier time than its partition's.
+func (tx *Tx) lags() bool { return tx.IsUnderLock() || tx.watch.among != nil }
+
 // SeedVersion returns the version that random picks mix into their seed. A share keeps it from round to round.
 func (tx *Tx) SeedVersion() uint64 {
 	if tx.lock != nil {
@@ -185,7 +215,7 @@ func timeOf(state *records.State, name []byte) int64 {
 		if broken.Enabled && broken.Rule("T3 a snapshot leaves out a locked key whose time has come") {
 			return state.OwnTime
 		}
-		return lock.OwnTime
+		return state.Blocks.OwnTimeOf(lock)
 	}
 	return state.OwnTime
 }

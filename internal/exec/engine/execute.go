@@ -41,7 +41,12 @@ func (x *execution) executeInGrant(c *call.Call) (settled bool) {
 func (x *execution) execute(c *call.Call) (settled bool) {
 	seed := x.scope.Seed
 	x.scope.SetInputs(c.Inputs)
-	if settled = x.runCommands(c); x.scope.Unanswered != nil {
+	if c.PassesAfter != 0 {
+		settled = x.runAhead(c)
+	} else {
+		settled = x.runCommands(c)
+	}
+	if x.scope.Unanswered != nil {
 		x.undoGuesses(seed)
 		return false
 	}

@@ -50,6 +50,8 @@ const (
 	sinceNoscriptIsApart = clustermap.Level6
 	// The writes in the log behind a resend run even if that is refused.
 	sinceRefusedResendsStop = clustermap.Level6
+	// Every prepared share votes, and has its keys to itself.
+	sinceOpenShares = clustermap.Level6
 	// See stackAtLevel5.
 	sinceOwnTimesInStacks = clustermap.Level6
 )

@@ -35,18 +35,21 @@ func (x *execution) prepareShare() (twophase.Outcome, error) {
 	}
 	isCurrent := s.Round == 0
 	if earlier != nil {
-		isCurrent = s.Round > earlier.Round || bytes.HasPrefix(earlier.Payload, x.call.WithoutCounts(x.call.Payload))
+		isCurrent = s.Round > earlier.Round && !earlier.IsOpen || bytes.HasPrefix(earlier.Payload, x.call.WithoutCounts(x.call.Payload))
 	}
 	if !isCurrent {
 		return twophase.Ended, nil
 	}
 	lock := earlier
-	if earlier == nil || s.Round > earlier.Round {
+	if earlier == nil || s.Round > earlier.Round && !earlier.IsOpen {
 		lock, blocks = x.newLock(earlier), blocks.WithoutLock(earlier)
 		if !blocks.Admits(lock) {
 			return twophase.Locked, nil
 		}
 		blocks = blocks.WithLock(lock)
+	}
+	if lock.IsOpen {
+		return x.openShare(lock, blocks)
 	}
 	if briefed := x.shareInputs(lock, earlier); briefed != lock {
 		blocks = blocks.WithoutLock(lock).WithLock(briefed)
@@ -97,7 +100,11 @@ func (x *execution) newLock(earlier *twophase.Lock) *twophase.Lock {
 	if terms.Settings.Level >= sinceSharesMayRewrite { // the writes just before it may have used the grant up
 		terms.DiskBytes = max(terms.DiskBytes, values.SmallRewriteBytes)
 	}
-	return twophase.NewLock(c.Payload, &c.Call, c.Step, terms)
+	lock := twophase.NewLock(c.Payload, &c.Call, c.Step, terms)
+	if lock.IsOpen {
+		lock.Seq = x.entry.Seq
+	}
+	return lock
 }
 
 // vote tries a share, if anyone waits for the answer, and takes it back.
@@ -158,9 +165,9 @@ func runsScript(c *call.Call) bool {
 	return slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.Spec.Is(command.RunsScript) })
 }
 
-func (x *execution) finishShare() error {
+// finishShare takes the lock of a share that has voted, or of a pop. It may be nil.
+func (x *execution) finishShare(lock *twophase.Lock) error {
 	s, blocks := x.call.Step, x.partition.Blocks()
-	lock := blocks.LockOf(s)
 	switch {
 	case lock == nil && s.Commit:
 		return nil

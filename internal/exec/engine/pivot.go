@@ -24,7 +24,7 @@ func (x *execution) decide() (twophase.Outcome, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case mayRun && x.runPivot(requests), x.partition.Blocks().HasCommitted(s),
+	case mayRun && x.runPivot(requests), x.partition.Blocks().CommitOf(s) != nil,
 		broken.Rule("T5 a retry counts as committed with its request ID") && !mayRun && len(x.out.Body) > 0 && !resp.IsError(x.out.Body):
 		return twophase.Committed, nil
 	case x.overGrant, x.lacksAnswers:
@@ -64,10 +64,13 @@ func (x *execution) answerIfKnown(requests []idtable.Request) (isNew bool, err e
 // runPivot runs the pivot's share of a new attempt, and reports whether the block has committed.
 func (x *execution) runPivot(requests []idtable.Request) (committed bool) {
 	s := x.call.Step
+	if s.IsOpen && !broken.Rule("G6 a decision is earlier than a Prepare") {
+		x.reach(s.Span.From)
+	}
 	if !x.executePivot() {
 		return false
 	}
-	if x.mistimed = !x.pivotIsInTime() && !broken.Rule("T14 the pivot needs no instant in common with the votes"); x.mistimed {
+	if x.mistimed = !s.IsOpen && !x.pivotIsInTime() && !broken.Rule("T14 the pivot needs no instant in common with the votes"); x.mistimed {
 		x.tx.RollBack()
 		x.out.Discard()
 		return false
@@ -80,7 +83,11 @@ func (x *execution) runPivot(requests []idtable.Request) (committed bool) {
 		x.out.Stored(s.Refusal)
 	case !failed:
 		committed = true
-		x.joinReplies(s.Around)
+		if s.IsOpen {
+			x.out.Body = twophase.Receipt{Attempt: s.Attempt, Replies: x.out.Body}.Append(x.out.Body[:0])
+		} else {
+			x.joinReplies(s.Around)
+		}
 		if len(s.Writers) > 0 && !x.recordCommit() {
 			return false
 		}
@@ -99,7 +106,11 @@ func (x *execution) recordCommit() (recorded bool) {
 		x.out.Discard()
 		return false
 	}
-	x.tx.SetBlocks(blocks.WithCommit(x.call.Step))
+	var time int64
+	if x.call.Step.IsOpen {
+		time = max(x.tx.Time(), 1)
+	}
+	x.tx.SetBlocks(blocks.WithCommit(x.call.Step, time))
 	return true
 }
 

@@ -40,7 +40,7 @@ func (e *Engine) Read(id clustermap.PartitionID, c *call.Call, now int64, reply 
 func (x *execution) read() {
 	p, tx, now := x.partition, x.tx, x.entry.Time
 	tx.RunOn(x.coroutine)
-	x.needsLog = x.seesOverdueKey(now + x.expiryMargin)
+	x.needsLog = x.passage(x.call) == nil && x.seesOverdueKey(now+x.expiryMargin)
 	if x.needsLog {
 		return
 	}

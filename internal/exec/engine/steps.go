@@ -25,6 +25,7 @@ const (
 	errHotBoard                = command.ErrLocksHotBoard + "put a command on that board first, and give two such boards one {hash tag}"
 	errVotesVoid command.Error = "TRYAGAIN the cluster has been restored since this block was prepared"
 	errLocksFull command.Error = "TRYAGAIN blocks across slots fill the node's memory for locks; this one was not run"
+	errLevelLags command.Error = "TRYAGAIN this partition has yet to reach the cluster's feature level"
 	// hotMembers is the size from which a sorted set in a hot partition counts as a board.
 	hotMembers = 100_000
 )
@@ -46,6 +47,8 @@ func (e *Engine) admitStep(c *call.Call, p *values.Partition, now int64, reply *
 	switch {
 	case now != 0 && !s.Swept && s.Name().Time > now+e.clockLead+maxIDLeadMilliseconds:
 		refuse(reply, command.Error(dating.RefuseAhead()))
+	case s.IsOpen && s.Kind != twophase.Prepare && p.Settings().Level < sinceOpenShares:
+		refuse(reply, errLevelLags)
 	case s.Kind == twophase.GiveUp && !e.takeQuota(c, p) && !e.isSettled(c, p, now): // never that of a sweep, which has no request ID
 		refuse(reply, errIDQuota)
 	case s.Kind.Settles():
@@ -57,8 +60,10 @@ func (e *Engine) admitStep(c *call.Call, p *values.Partition, now int64, reply *
 		refuse(reply, errVotesVoid)
 	case s.Kind == twophase.Prepare && !e.store.AdmitsLock(len(c.Payload), lockMemory(p)):
 		refuse(reply, errLocksFull)
-	case s.Kind == twophase.Prepare && c.Hot && findBoard(c, p) >= 0:
-		answer := twophase.Answer{Outcome: twophase.Hot, FailedAt: findBoard(c, p)}
+	case s.Kind == twophase.Prepare && c.Hot && !mayHoldBoard(s, p) && findBoard(c, p) >= 0:
+		place := findBoard(c, p)
+		board, _ := p.Summarize(slices.Collect(c.Keys())[place])
+		answer := twophase.Answer{Outcome: twophase.Hot, FailedAt: place, Restores: uint64(board.Elements)}
 		reply.Body = resp.AppendBulk(reply.Body, answer.AppendTrailer(resp.AppendError(nil, string(errHotBoard))))
 	default:
 		return false, false
@@ -73,6 +78,10 @@ func lockMemory(p *values.Partition) int {
 
 // restores changes with every restore, which drops all locks, and is never zero.
 func (e *Engine) restores() uint64 { return e.restore.Step + 1 }
+
+func mayHoldBoard(s *twophase.Step, p *values.Partition) bool {
+	return s.IsOpen && s.MayHoldBoard && p.Settings().Level >= sinceOpenShares
+}
 
 // findBoard returns the place of the first board among a call's keys, or -1.
 func findBoard(c *call.Call, p *values.Partition) (place int) {
@@ -135,7 +144,7 @@ func (e *Engine) prefetchLocks(calls []call.Previewed) {
 // previewStep readies the processor for a committed step's look-ups of request IDs, and gives a Finish its commands.
 func (e *Engine) previewStep(next call.Previewed) {
 	c, index := next.Call, e.store.RequestIndex()
-	if !c.Step.Kind.Settles() {
+	if !c.Step.Kind.Settles() || c.Step.IsOpen {
 		attempt := attemptOf(c.Step)
 		index.Prefetch(attempt.Time, attempt.Digest)
 	}
@@ -188,7 +197,13 @@ func (x *execution) applyStep() (err error) {
 	case twophase.Prepare:
 		answer.Outcome, err = x.prepareShare()
 	case twophase.Finish:
-		err = x.finishShare()
+		if lock := x.partition.Blocks().LockOf(s); lock == nil && s.IsOpen {
+			err = x.repeatOpenShare()
+		} else if lock != nil && lock.IsOpen {
+			answer.Outcome, err = x.finishOpenShare(lock)
+		} else {
+			err = x.finishShare(lock)
+		}
 	case twophase.Decide, twophase.GiveUp:
 		answer.Outcome, err = x.decide()
 	case twophase.Forget:
@@ -200,6 +215,9 @@ func (x *execution) applyStep() (err error) {
 	if x.metLock = false; x.reply != nil && !x.overGrant && !x.lacksAnswers && err == nil {
 		x.stats.Blocks.count(answer.Outcome)
 		answer.FailedAt, answer.Span = x.failedAt, x.voteSpan
+		if answer.Outcome == twophase.Committed {
+			x.addOrder(&answer)
+		}
 		x.out.Body = resp.WrapInBulk(answer.AppendTrailer(x.out.Body))
 	}
 	return err
@@ -207,7 +225,7 @@ func (x *execution) applyStep() (err error) {
 
 func (s *BlockStats) count(outcome twophase.Outcome) {
 	switch outcome {
-	case twophase.Agreed:
+	case twophase.Agreed, twophase.Opened:
 		s.Prepared++
 	case twophase.Committed:
 		s.Committed++

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -29,6 +30,9 @@ const payloadVersion = 1
 // watchedVersion is for a call under IFWATCHED, which needs clustermap.Level6. It only adds the token, behind the request ID.
 const watchedVersion = 2
 
+// aheadVersion is for a call that runs ahead of the shares which hold its keys, and needs clustermap.Level6. [Call.PassesAfter] follows, and then an ordinary payload.
+const aheadVersion = 3
+
 // maxLengthBytes is the longest varint that an argument's length can need.
 const maxLengthBytes = 4
 
@@ -53,6 +57,22 @@ const (
 
 // MarkResent sets [Call.Resent] in a payload.
 func MarkResent(payload []byte) { payload[1] |= byte(flagResent) }
+
+// RunAhead returns a copy of a payload in which [Call.PassesAfter] is set. It must be no step and no provisional pop.
+func RunAhead(payload []byte, after clustermap.Seq) []byte {
+	ahead := append(make([]byte, 0, 1+binary.MaxVarintLen64+len(payload)), aheadVersion)
+	return append(wire.AppendUint(ahead, uint64(after)), payload...)
+}
+
+// cutAhead undoes RunAhead, and leaves any other payload as it is.
+func cutAhead(payload []byte) (_ []byte, after clustermap.Seq) {
+	if len(payload) == 0 || payload[0] != aheadVersion {
+		return payload, 0
+	}
+	in := wire.NewReader(payload[1:])
+	after = clustermap.Seq(in.Uint())
+	return payload[len(payload)-in.Len():], after
+}
 
 // NamePop returns a copy of a payload in which [Call.PopName] is set, and [Call.Follows] unless follows is nil.
 func NamePop(payload, name, follows []byte) []byte {
@@ -156,6 +176,8 @@ type Call struct {
 	PopName []byte
 	// Follows names the provisional pop that its client pipelined just before this one. This one runs only if that one does.
 	Follows []byte
+	// PassesAfter, unless it is zero, lets the call run ahead of the open shares that were prepared after that entry. See package twophase.
+	PassesAfter clustermap.Seq
 	// Level is the highest that its commands need.
 	Level clustermap.Level
 	// Identity is equal for two calls exactly when they ask for the same thing.
@@ -220,8 +242,9 @@ func (c *Call) DecodeShort(payload []byte) error {
 
 func (c *Call) decode(payload []byte, mostArguments int) error {
 	var in wire.Reader
-	flags, requestID, idWatch, ok := decodeHeader(payload, &in)
-	if !ok {
+	ordinary, passesAfter := cutAhead(payload)
+	flags, requestID, idWatch, ok := decodeHeader(ordinary, &in)
+	if !ok || len(ordinary) < len(payload) && flags&(flagStep|flagPop) != 0 {
 		return ErrBadPayload
 	}
 	if cap(c.args) > maxKeptArguments {
@@ -232,7 +255,7 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	c.Streaming, c.Resent = c.Streaming[:0], flags&flagResent != 0
 	c.Level, c.StepHeader, c.MayWait = level0, nil, flags&flagMayWait != 0
 	c.runsScripts, c.PopName, c.Follows, c.publishes, c.countsBytes = false, nil, nil, false, 0
-	c.Inputs, c.inputsBytes = nil, 0
+	c.Inputs, c.inputsBytes, c.PassesAfter = nil, 0, passesAfter
 	if flags&flagPop != 0 {
 		name := wire.NewReader(payload[2:])
 		c.decodePopName(name.Bytes())

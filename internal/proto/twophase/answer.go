@@ -2,6 +2,7 @@ package twophase
 
 import (
 	"iter"
+	"slices"
 
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -19,7 +20,7 @@ const (
 	Refused
 	// Hot says that a Prepare has locked nothing, since it names a hot board. The reply is the error.
 	Hot
-	// Locked says that another attempt has a key, or waits for it. A Prepare has changed nothing, and a Decide has Aborted.
+	// Locked says that another attempt has a key, or waits for it. A Prepare or a Finish has changed nothing, and a Decide has Aborted.
 	Locked
 	// Ended says that a Prepare came too late for its attempt or its round, or that a key which a Peek watches has changed.
 	Ended
@@ -27,7 +28,7 @@ const (
 	Committed
 	// Aborted is its word that nothing of the attempt is to run from now on. The reply, unless it is empty, is final.
 	Aborted
-	// Done answers Finish and Forget.
+	// Done answers Finish and Forget. For an open share, the reply is the array of its replies, unless the slot no longer has them.
 	Done
 	// Mistimed is Aborted for a Decide whose share has no instant in common with its Span.
 	Mistimed
@@ -36,9 +37,13 @@ const (
 	LacksKey
 	// Tried answers a trial. The reply is its trace, as a varint, and then that of the share. The Span starts at its time.
 	Tried
+	// Opened is the vote of an open share. The reply is what a trial of it has answered, and binds nobody.
+	Opened
+	// Ordered is Committed for an attempt with open shares. The reply, if there is one, is a Receipt.
+	Ordered
 )
 
-var outcomeNames = [...]string{"unanswered", "agreed", "failed", "refused", "hot", "locked", "ended", "committed", "aborted", "done", "mistimed", "lacks a key", "tried"}
+var outcomeNames = [...]string{"unanswered", "agreed", "failed", "refused", "hot", "locked", "ended", "committed", "aborted", "done", "mistimed", "lacks a key", "tried", "opened", "ordered"}
 
 func (o Outcome) String() string { return outcomeNames[o] }
 
@@ -50,10 +55,16 @@ type Answer struct {
 	// FailedAt is, with Failed, the number of the command in its share, or AtGuard. With Hot, it is that of the board among its keys.
 	FailedAt int
 	// Restores stands, in a vote, for the restores that the cluster has had. Each voids all earlier votes.
+	// With Hot it is the number of the board's members, which release 0.4 leaves out.
 	Restores uint64
 	// Span is that of a vote, or of a Peek's replies.
 	Span Span
+	// Order comes with Ordered.
+	Order Order
 }
+
+// HasCommitted reports whether the answer is the pivot's word that the attempt has.
+func (a *Answer) HasCommitted() bool { return a.Outcome == Committed || a.Outcome == Ordered }
 
 // AtGuard is where a block fails for a watch or a version: before any command.
 const AtGuard = -1
@@ -62,8 +73,11 @@ const AtGuard = -1
 //
 //	| reply | outcome | failed at + 1 | restores | from | until | clock | shows clock | length of those varints (1) |
 //
-// A zero Span is left out, and release 0.3 reads no further than the restores.
+// An Order precedes the reply. A zero Span is left out, and release 0.3 reads no further than the restores.
 func (a *Answer) AppendTrailer(dst []byte) []byte {
+	if a.Outcome == Ordered {
+		dst = slices.Insert(dst, 0, a.Order.Append(make([]byte, 0, 256))...)
+	}
 	start := len(dst)
 	dst = wire.AppendUint(dst, uint64(a.Outcome), uint64(a.FailedAt+1), a.Restores)
 	if a.Span != (Span{}) {
@@ -80,9 +94,14 @@ func ParseAnswer(text []byte) (Answer, error) {
 	}
 	start := end - int(text[end])
 	in := wire.NewReader(text[start:end])
-	answer := Answer{Outcome(readBelow(&in, uint64(len(outcomeNames)))), text[:start:start], int(in.Uint()) - 1, in.Uint(), Span{}}
+	answer := Answer{Outcome(readBelow(&in, uint64(len(outcomeNames)))), text[:start:start], int(in.Uint()) - 1, in.Uint(), Span{}, Order{}}
 	if in.Len() > 0 {
 		answer.Span = readSpan(&in)
+	}
+	if answer.Outcome == Ordered && in.Err() == nil {
+		in = wire.NewReader(answer.Reply)
+		answer.Order = ReadOrder(&in)
+		answer.Reply = answer.Reply[len(answer.Reply)-in.Len():]
 	}
 	return answer, in.Err()
 }

@@ -19,6 +19,8 @@
 //   - Finish has a locked slot run its share or drop it, and unlock.
 //   - Forget has the pivot delete a batch of commit records.
 //
+// The blocks of a board go another way, so that they never wait for each other: see Open shares.
+//
 // # Rules
 //
 // Comments cite these by number, and package blocksim breaks each. Paths are under internal/.
@@ -45,6 +47,33 @@
 //     under its request ID (client/coordinator/referral.go).
 //
 // A restore drops all records, and the pivot refuses votes from before it.
+//
+// # Open shares
+//
+// From clustermap.Level6, a block whose pivot uses a sorted set has open shares, if all the others' commands MayOpen and none of their
+// keys is watched. An open share binds itself to no reply. It is locked, and runs after the decision, in the order of the pivot's log.
+// T1 to T13 and T15 hold for it, but for T2's calls that run ahead. G6 takes the place of T3 and T14.
+//
+//   - G1: Open shares of one pivot may hold a key together. All other locks exclude each other, and a Decide passes none (records.go).
+//     The Prepare is tried against the limits. The Finish has none, but that a read fails if its reply has outgrown them.
+//   - G2: A share's predecessor is that of the pivot's latest earlier commit record with an open share in the same slot. The pivot
+//     tells it with its word, and every Finish carries it. Shares that only read are in the commit record too (open.go).
+//   - G3: A share runs only when its predecessor has gone. Until then its Finish waits at the gate, and the predecessor is swept
+//     early. An undecided share delays no Finish. A backup runs the shares of its cut in the order of the commit records.
+//   - G4: A call of one slot runs ahead of the open shares on its keys, if each of them has all its keys and was logged after
+//     the call arrived. It waits for the others, and the log says which those are (command.Call.PassesAfter, sharing.go).
+//     Any other waiter keeps later shares from the key. A call arrives no sooner than an earlier one of its connection, on
+//     other keys, has started (serve/locks.go).
+//   - G5: The pivot stores a Receipt under the request ID, and each slot its share's replies under the attempt's name. The client is
+//     answered after the Finishes. A retry gets the receipt, waits until that attempt's shares have gone, and collects their replies.
+//   - G6: The block's instant is the pivot's time at the Decide, which first moves that on to the latest Prepare's. Each share runs at
+//     that time, and moves its own partition's on to it. Held keys stay at the time of their oldest lock, or of the last share
+//     that has run, and a call that runs ahead does so at that time (exec/engine/openshares.go).
+//   - G7: Of several hot boards, the largest is the pivot, and open shares hold the others (client/coordinator/boards.go).
+//
+// Why that is strictly serializable: a block takes effect at its Decide, when all its keys are held. Blocks of different pivots never
+// hold a key together, and those of one run in its log's order, so each slot shows a prefix of that order. A share that a call passes
+// was prepared, and so decided, after the call arrived, and after every block that the call sees. So the call has an instant before it.
 //
 // # Waiting
 //

@@ -16,6 +16,10 @@ import (
 type Gate struct {
 	// logged has the Prepares and Finishes that may not have been applied yet, oldest first.
 	logged []loggedStep
+	// finishing has the latest of those Finishes for each holder.
+	finishing map[holder]clustermap.Seq
+	// early has the predecessor of each share whose Finish waits.
+	early map[holder]holder
 	// wanted has the first waiters for each key, by its hash.
 	wanted map[uint64]firstWaiters
 	// expected counts, during a review, the provisional pops of each key that have been let go and are not logged yet.
@@ -28,8 +32,9 @@ type Gate struct {
 
 // firstWaiters has the lowest Rank and the lowest Place of those who wait for a key.
 type firstWaiters struct {
-	rank  int64
-	place Place
+	rank   int64
+	place  Place
+	rivals rivals
 }
 
 // A Place orders the calls that wait for a key: by Order, and then by Ticket.
@@ -42,12 +47,10 @@ func (p Place) isBefore(other Place) bool {
 	return p.Order < other.Order || p.Order == other.Order && p.Ticket < other.Ticket
 }
 
+// A loggedStep's keys replace those of its holder.
 type loggedStep struct {
-	seq    clustermap.Seq
-	holder holder
-	keys   []uint64 // sorted hashes, which replace the holder's
-	isPop  bool
-	aborts bool
+	claim
+	isPop, aborts bool
 }
 
 // A Visitor is a decoded call at a Gate.
@@ -66,8 +69,12 @@ type Visitor struct {
 	Met []byte
 	// Found is set by Judge when a call on all keys first comes to the gate. Pass it again for as long as the call waits.
 	Found *Records
+	// ArrivedAfter is where the log ended at some moment since the call arrived. If it is zero, the call runs ahead of no share.
+	ArrivedAfter clustermap.Seq
 	// Logged says that the call goes through the log.
 	Logged bool
+	// Level is that of the end of the log.
+	Level clustermap.Level
 	// Arrived and Now are in Unix milliseconds.
 	Arrived, Now int64
 }
@@ -83,6 +90,13 @@ func (v *Visitor) Rank() int64 {
 // TakesLock reports whether the call is a Prepare.
 func (v *Visitor) TakesLock() bool { return v.Step != nil && v.Step.Kind == Prepare }
 
+func (v *Visitor) group() group {
+	if !v.TakesLock() {
+		return alone
+	}
+	return groupOf(v.Step.IsOpen && v.Level >= clustermap.Level6, v.Step.Pivot)
+}
+
 func (v *Visitor) keys(yield func(lockedKey) bool) {
 	for name := range v.Call.Keys() {
 		if !yield(keyNamed(name)) {
@@ -94,14 +108,14 @@ func (v *Visitor) keys(yield func(lockedKey) bool) {
 	}
 }
 
-// hashes returns those of its keys, sorted.
-func (v *Visitor) hashes() []uint64 {
-	keys := make([]uint64, 0, len(v.Call.Commands))
+// hashes returns its keys, sorted and distinct, without their names.
+func (v *Visitor) hashes() []lockedKey {
+	keys := make([]lockedKey, 0, len(v.Call.Commands))
 	for key := range v.keys {
-		keys = append(keys, key.hash)
+		keys = append(keys, lockedKey{hash: key.hash})
 	}
-	slices.Sort(keys)
-	return keys
+	slices.SortFunc(keys, compareHashes)
+	return slices.CompactFunc(keys, func(a, b lockedKey) bool { return a.hash == b.hash })
 }
 
 // holder is zero for a call that has no lock of its own.
@@ -126,6 +140,8 @@ const (
 	// PassThroughLog has a read follow the Finish of its key's lock through the log. The next Prepare
 	// may be right behind that, so a busy key is never free between two turns of the core.
 	PassThroughLog
+	// PassAhead lets it start with [command.Call.PassesAfter] set to its ArrivedAfter.
+	PassAhead
 	// Hold has it ask again after the next Review.
 	Hold
 	// Refuse answers a Prepare with Locked.
@@ -135,7 +151,7 @@ const (
 // NoteLogged is told of each step as it is logged.
 func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
 	if v.PopName != nil {
-		g.logged = append(g.logged, loggedStep{seq: seq, holder: v.holder(), keys: v.hashes(), isPop: true})
+		g.logged = append(g.logged, loggedStep{claim: claim{v.holder(), alone, seq, v.hashes()}, isPop: true})
 		return
 	}
 	if v.Step.Kind != Prepare && v.Step.Kind != Finish {
@@ -144,21 +160,27 @@ func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
 	if v.Step.Swept {
 		g.swept, g.sweptAt = string(requestid.ProcessOf(v.Step.Attempt)), v.Now
 	}
-	var keys []uint64
+	step := claim{holder: holderOf(v.Step.Attempt, v.Step.Slot), group: v.group(), seq: seq}
 	if v.TakesLock() {
-		keys = v.hashes()
+		step.keys = v.hashes()
+	} else if g.finishing == nil {
+		g.finishing = map[holder]clustermap.Seq{step.holder: seq}
+	} else {
+		g.finishing[step.holder] = seq
 	}
-	g.logged = append(g.logged, loggedStep{seq: seq, holder: holderOf(v.Step.Attempt, v.Step.Slot), keys: keys, aborts: !v.Step.Commit})
+	g.logged = append(g.logged, loggedStep{claim: step, aborts: !v.Step.Commit})
 }
 
 // NoteStop is told that the log has stopped, so that none of the steps in it will run.
-func (g *Gate) NoteStop() { g.logged = nil }
+func (g *Gate) NoteStop() { g.logged, g.finishing = nil, nil }
 
 // IsOpen reports whether any call would pass, given the records as of an entry. Call it before Judge.
 func (g *Gate) IsOpen(records *Records, applied clustermap.Seq) bool {
 	done := 0
-	for done < len(g.logged) && g.logged[done].seq <= applied {
-		done++
+	for ; done < len(g.logged) && g.logged[done].seq <= applied; done++ {
+		if step := &g.logged[done]; step.keys == nil && g.finishing[step.holder] == step.seq {
+			delete(g.finishing, step.holder)
+		}
 	}
 	if done > 0 {
 		g.logged = slices.Delete(g.logged, 0, done)
@@ -169,6 +191,7 @@ func (g *Gate) IsOpen(records *Records, applied clustermap.Seq) bool {
 // Review forgets the waiters. Each must then be judged again, by Rank, and a Prepare that may go on be given a Reserve.
 func (g *Gate) Review() {
 	clear(g.wanted)
+	clear(g.early)
 	g.flushWaits = false
 }
 
@@ -177,8 +200,8 @@ func (g *Gate) Expect(v *Visitor) {
 	if g.expected == nil {
 		g.expected = map[uint64]int{}
 	}
-	for _, hash := range slices.Compact(v.hashes()) {
-		g.expected[hash]++
+	for _, key := range v.hashes() {
+		g.expected[key.hash]++
 	}
 }
 
@@ -189,7 +212,9 @@ func (g *Gate) EndReview() (hasExpected bool) {
 }
 
 // Reserve keeps later Prepares from a visitor's keys, until the next Review.
-func (g *Gate) Reserve(v *Visitor) {
+func (g *Gate) Reserve(v *Visitor) { g.reserve(v, true) }
+
+func (g *Gate) reserve(v *Visitor, againstOpen bool) {
 	if g.wanted == nil {
 		g.wanted = map[uint64]firstWaiters{}
 	}
@@ -197,13 +222,15 @@ func (g *Gate) Reserve(v *Visitor) {
 	for key := range v.keys {
 		first, waits := g.wanted[key.hash]
 		if !waits {
-			first = firstWaiters{math.MaxInt64, v.Place}
+			first = firstWaiters{math.MaxInt64, v.Place, noRivals}
 		}
 		if v.Place.isBefore(first.place) {
 			first.place = v.Place
 		}
 		if g.expected[key.hash] == 0 { // or else it could hold back a Prepare that the review has let go before those pops
-			first.rank = min(first.rank, v.Rank())
+			if first.rank = min(first.rank, v.Rank()); againstOpen {
+				first.rivals.add(v.Rank(), v.group())
+			}
 		}
 		g.wanted[key.hash] = first
 	}
@@ -211,7 +238,23 @@ func (g *Gate) Reserve(v *Visitor) {
 
 // Judge decides whether a call may start.
 func (g *Gate) Judge(records *Records, v *Visitor) Verdict {
-	verdict := g.judgeKeys(records, v)
+	if v.Step == nil && v.PopName == nil && v.Met == nil && v.ArrivedAfter != 0 {
+		if verdict, isDecided := g.judgeAhead(records, v); isDecided {
+			if verdict == Hold {
+				g.reserve(v, false)
+			}
+			return verdict
+		}
+	}
+	var verdict Verdict
+	switch {
+	case v.Step != nil && v.Step.Kind == Finish:
+		return g.judgeFinish(records, v.Step)
+	case v.group() != alone:
+		verdict = g.judgeOpen(records, v)
+	default:
+		verdict = g.judgeKeys(records, v)
+	}
 	if isOnAllKeys(v.Call) && g.holdsKeyless(records, v) || g.flushWaits && v.isNewPop(records) {
 		verdict = Hold
 	}
@@ -241,7 +284,7 @@ func (g *Gate) judgeKeys(records *Records, v *Visitor) (verdict Verdict) {
 			continue
 		}
 		var room [2 * MostStacked]holder
-		next, kind := g.nextHolders(room[:0], key.hash, locks)
+		next, kind := g.nextHolders(room[:0], key, locks)
 		switch holders := len(next) + g.expected[key.hash]; {
 		case holders > 0 && holders < v.StackLimit && g.letsJoin(key.hash, kind, v):
 		case holders > 0 && !slices.Contains(next, self), holders == 0 && queues && g.isWantedBefore(key.hash, v.Rank()):
@@ -285,15 +328,15 @@ const (
 )
 
 // nextHolders appends those who will have a key at the end of the log.
-func (g *Gate) nextHolders(next []holder, hash uint64, locks []lockedKey) (_ []holder, kind holderKind) {
+func (g *Gate) nextHolders(next []holder, key lockedKey, locks []lockedKey) (_ []holder, kind holderKind) {
 	for _, held := range locks {
 		next = append(next, held.lock.holder)
 	}
 	applied, isShare := len(next), len(locks) > 0 && !locks[0].lock.IsPop
 	for i := range g.logged {
 		step := &g.logged[i]
-		switch _, takes := slices.BinarySearch(step.keys, hash); {
-		case !takes:
+		switch {
+		case !step.has(key):
 			if at := slices.Index(next, step.holder); at >= 0 {
 				if next = slices.Delete(next, at, at+1); at < applied {
 					applied--
@@ -302,7 +345,7 @@ func (g *Gate) nextHolders(next []holder, hash uint64, locks []lockedKey) (_ []h
 			}
 		case len(next) == 0:
 			next, isShare = append(next, step.holder), !step.isPop
-		case step.isPop && !isShare:
+		case step.isPop && !isShare, step.group != alone:
 			next = append(next, step.holder)
 		}
 	}

@@ -64,12 +64,18 @@ func (s *Step) isSound(share *command.Call) bool {
 	isBare := len(share.Commands)+len(share.Watches) == 0 && !share.MayGrow
 	switch s.Kind {
 	case Prepare:
-		return true
+		mayOpen := func() bool {
+			return !slices.ContainsFunc(share.Commands, func(cmd command.Command) bool { return !MayOpen(&cmd) })
+		}
+		return !s.IsOpen || s.Round == 0 && len(share.Watches) == 0 && mayOpen()
 	case Peek:
 		return s.ID == nil && !slices.ContainsFunc(share.Commands, func(cmd command.Command) bool { return !MayPeek(&cmd) })
 	case Decide:
 		if s.IsTrial {
 			return s.ID == nil
+		}
+		if s.IsOpen {
+			return (s.ID != nil || !share.HasEffect()) && s.ownsID() && len(s.Writers) > 0 && len(s.Refusal) == 0 && !s.MayLag
 		}
 		needsID := len(s.Writers) > 0 || share.HasEffect()
 		return (s.ID != nil || !needsID) && s.ownsID() && s.hasWholeReply(len(share.Commands))

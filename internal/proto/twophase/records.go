@@ -39,6 +39,10 @@ type Lock struct {
 	Writes      bool
 	// Clock is what the share's commands read as the time.
 	Clock int64
+	// IsOpen says that it is an open share. Seq is then the entry of its Prepare, and ID and HoldsData are those of its Identity.
+	IsOpen, HoldsData bool
+	Seq               clustermap.Seq
+	ID                []byte
 	// IsPop says that it is a provisional pop, which has no pivot to ask.
 	IsPop bool
 	// Follows names the pop that such a one is stacked on whatever their keys, and may be nil. See command.Call.Follows.
@@ -74,6 +78,8 @@ func compareKeys(a, b lockedKey) int {
 	return bytes.Compare(a.name, b.name)
 }
 
+func compareHashes(a, b lockedKey) int { return cmp.Compare(a.hash, b.hash) }
+
 // compareHolders also orders the locks that share a key, oldest first.
 func compareHolders(a, b lockedKey) int {
 	if order := compareKeys(a, b); order != 0 {
@@ -104,6 +110,9 @@ func NewLock(payload []byte, share *command.Call, s *Step, terms Terms) *Lock {
 	lock := &Lock{
 		Terms: terms, Payload: kept, Attempt: moved(s.Attempt), Slot: s.Slot, Pivot: s.Pivot, Round: s.Round, Writes: share.HasEffect(),
 		IsPop: share.PopName != nil, holder: holderOf(s.Attempt, s.Slot), keys: keysOf(share),
+	}
+	if lock.IsOpen = s.IsOpen && terms.Settings.Level >= clustermap.Level6; lock.IsOpen && s.ID != nil {
+		lock.ID, lock.HoldsData = moved(s.ID), s.HoldsData
 	}
 	if share.Follows != nil {
 		lock.Follows = moved(share.Follows)
@@ -142,14 +151,17 @@ type Commit struct {
 	Attempt []byte
 	Pivot   clustermap.Slot
 	Writers []clustermap.Slot
+	// Time is the block's instant if its shares are open, and otherwise zero.
+	Time int64
 }
 
 // Records are one partition's locks and commit records: replicated state (T1) that is always in memory. A change returns
 // new Records, so a rollback or a snapshot costs nothing, and any goroutine may read them. Nil is empty.
 type Records struct {
-	locks   []*Lock     // oldest first
-	keys    []lockedKey // of all locks, sorted by compareHolders
-	commits []*Commit   // oldest first
+	locks    []*Lock     // oldest first
+	keys     []lockedKey // of all locks, sorted by compareHolders
+	commits  []*Commit   // oldest first
+	progress []progress
 }
 
 // What one partition holds at most. Further attempts abort, and are tried again.
@@ -209,7 +221,7 @@ func (r *Records) LockOf(s *Step) *Lock {
 	return nil
 }
 
-// Admits reports whether there is room for a lock, and none of its keys is taken. Provisional pops may share keys.
+// Admits reports whether there is room for a lock, and none of its keys is taken. Provisional pops may share keys, and so may the open shares of one pivot.
 func (r *Records) Admits(lock *Lock) bool {
 	size := len(lock.Payload)
 	for _, other := range r.Locks() {
@@ -220,8 +232,8 @@ func (r *Records) Admits(lock *Lock) bool {
 		return true
 	}
 	return hasRoom && !slices.ContainsFunc(lock.keys, func(key lockedKey) bool {
-		other := r.lockOn(key)
-		return other != nil && (!other.IsPop || !lock.IsPop)
+		other, own := r.lockOn(key), lock.claim().group
+		return other != nil && (!other.IsPop || !lock.IsPop) && (own == alone || other.claim().group != own)
 	})
 }
 
@@ -266,23 +278,28 @@ func without[T any](list []T, count int, leaves func(T) bool) []T {
 	return kept
 }
 
-// HasCommitted reports whether a step's own attempt has a commit record (T5).
-func (r *Records) HasCommitted(s *Step) bool {
-	return slices.ContainsFunc(r.Commits(), func(c *Commit) bool { return c.Pivot == s.Slot && bytes.Equal(c.Attempt, s.Attempt) })
+// CommitOf returns the commit record of a step's own attempt (T5), or nil.
+func (r *Records) CommitOf(s *Step) *Commit {
+	for _, c := range slices.Backward(r.Commits()) {
+		if c.Pivot == s.Slot && bytes.Equal(c.Attempt, s.Attempt) {
+			return c
+		}
+	}
+	return nil
 }
 
 // Confirms reports whether the records, which are those of a lock's pivot, say that its share must run.
 func (r *Records) Confirms(lock *Lock) bool {
-	return r.HasCommitted(&Step{Slot: lock.Pivot, Attempt: lock.Attempt})
+	return r.CommitOf(&Step{Slot: lock.Pivot, Attempt: lock.Attempt}) != nil
 }
 
 // AdmitsCommit reports whether there is room for another commit record.
 func (r *Records) AdmitsCommit() bool { return len(r.Commits()) < mostCommits }
 
 // WithCommit adds the commit record of a Decide, in constant time. Of several results from the same Records, only the last may be kept.
-func (r *Records) WithCommit(s *Step) *Records {
+func (r *Records) WithCommit(s *Step, time int64) *Records {
 	next := r.value()
-	next.commits = append(next.commits, &Commit{bytes.Clone(s.Attempt), s.Slot, slices.Clone(s.Writers)})
+	next.commits = append(next.commits, &Commit{bytes.Clone(s.Attempt), s.Slot, slices.Clone(s.Writers), time})
 	return &next
 }
 
@@ -300,6 +317,8 @@ func (r *Records) WithoutCommits(attempts [][]byte) *Records {
 //
 //	| count | ( payload | time | set back | version | seed | seed's version | disk bytes | settings ) ... |
 //	| count | ( attempt | pivot | count | writer ... ) ... |
+//
+// A pop's lock ends with its work, and an open one with its entry and its keys' time. With open shares, the commit records' times follow.
 func (r *Records) Append(dst []byte) []byte {
 	dst = wire.AppendUint(dst, uint64(len(r.Locks())))
 	for _, l := range r.Locks() {
@@ -307,11 +326,18 @@ func (r *Records) Append(dst []byte) []byte {
 		dst = wire.AppendBytes(dst, l.Settings.Append(nil))
 		if l.IsPop {
 			dst = wire.AppendUint(dst, uint64(l.Work))
+		} else if l.IsOpen {
+			dst = wire.AppendUint(dst, uint64(l.Seq), uint64(r.progressOf(l)))
 		}
 	}
 	dst = wire.AppendUint(dst, uint64(len(r.Commits())))
 	for _, c := range r.Commits() {
 		dst = appendSlots(wire.AppendUint(wire.AppendBytes(dst, c.Attempt), uint64(c.Pivot)), c.Writers)
+	}
+	if slices.ContainsFunc(r.Commits(), func(c *Commit) bool { return c.Time != 0 }) {
+		for _, c := range r.Commits() {
+			dst = wire.AppendUint(dst, uint64(c.Time))
+		}
 	}
 	return dst
 }
@@ -325,11 +351,22 @@ func ParseRecords(data []byte) (*Records, error) {
 		if err != nil {
 			return nil, err
 		}
+		if lock.IsOpen {
+			lock.Seq = clustermap.Seq(in.Uint())
+			if reached := int64(in.Uint()); reached != 0 && r.progressOf(lock) == 0 {
+				r.progress = append(r.progress, progress{lock.Slot, lock.Pivot, reached})
+			}
+		}
 		r.locks, r.keys = append(r.locks, lock), append(r.keys, lock.keys...)
 	}
 	slices.SortFunc(r.keys, compareHolders)
 	for left := in.Count(); left > 0 && in.Err() == nil; left-- {
-		r.commits = append(r.commits, &Commit{bytes.Clone(in.Bytes()), readSlot(&in), readSlots(&in, nil)})
+		r.commits = append(r.commits, &Commit{bytes.Clone(in.Bytes()), readSlot(&in), readSlots(&in, nil), 0})
+	}
+	if in.Len() > 0 {
+		for _, c := range r.commits {
+			c.Time = readTime(&in)
+		}
 	}
 	return r.orNil(), in.Err()
 }

@@ -55,6 +55,15 @@ type Step struct {
 	// Age is when the block was first tried, in Unix microseconds. The oldest waiter gets a key first.
 	Age int64
 
+	// IsOpen asks, in a Prepare, for an open share. A partition below clustermap.Level6 ignores that, and votes.
+	// In a Decide and a Finish it says that the shares are open, and needs that level.
+	IsOpen bool
+	// MayHoldBoard lets such a Prepare have a hot board.
+	MayHoldBoard bool
+	// Turn is for the Finish of an open share, and Keep is that of its block's request ID.
+	Turn Turn
+	Keep int64
+
 	// Pivot is, in a Prepare, the slot that decides.
 	Pivot clustermap.Slot
 	// Round counts an attempt's Prepares in one slot, from 0. Each replaces the share of the last, and keeps its seed.
@@ -72,7 +81,7 @@ type Step struct {
 	// Trace is that of the attempt's trial, or zero.
 	Trace uint64
 
-	// Writers are, in a Decide, the prepared slots whose shares write.
+	// Writers are, in a Decide, the prepared slots whose shares write or are open.
 	Writers []clustermap.Slot
 	// Around is the block's neutral reply, cut where each of the share's replies goes. A single piece is the whole reply.
 	Around [][]byte
@@ -105,6 +114,7 @@ func (s *Step) IsTimed() bool { return s.Time != 0 || s.Span != Span{} }
 //	any      | kind | flags | slot | attempt | era | age | first key | fingerprint | key set |   the last three with a request ID only
 //	Prepare  | pivot | round |
 //	Decide   | restores | refusal after | refusal | count | writer ... | count | piece ... |
+//	Finish   | time | after | keep |   if it is open
 //	Forget   | count | attempt ... |
 //	timed    | time | from | until | clock | shows clock | trace |   after those of a Prepare or a Decide
 const (
@@ -115,6 +125,8 @@ const (
 	flagTimed
 	flagMayLag
 	flagTrial
+	flagOpen
+	flagMayHoldBoard
 )
 
 func flagIf(set bool, flag uint64) uint64 {
@@ -129,6 +141,7 @@ func (s *Step) AppendPayload(dst []byte, share *command.Block) []byte {
 	var buffer [512]byte
 	flags := flagIf(s.Wait, flagWait) | flagIf(s.Commit, flagCommit) | flagIf(s.HoldsData, flagHoldsData) | flagIf(s.Swept, flagSwept)
 	flags |= flagIf(s.IsTimed(), flagTimed) | flagIf(s.MayLag, flagMayLag) | flagIf(s.IsTrial, flagTrial)
+	flags |= flagIf(s.IsOpen, flagOpen) | flagIf(s.MayHoldBoard, flagMayHoldBoard)
 	header := wire.AppendBytes(wire.AppendUint(buffer[:0], uint64(s.Kind), flags, uint64(s.Slot)), s.Attempt)
 	header = wire.AppendUint(header, uint64(s.Era), uint64(s.Age))
 	if len(s.ID) > 0 {
@@ -140,6 +153,10 @@ func (s *Step) AppendPayload(dst []byte, share *command.Block) []byte {
 	case Decide:
 		header = wire.AppendBytes(wire.AppendUint(header, s.Restores, uint64(s.RefusalAfter)), s.Refusal)
 		header = appendStrings(appendSlots(header, s.Writers), s.Around)
+	case Finish:
+		if s.IsOpen {
+			header = wire.AppendUint(wire.AppendBytes(wire.AppendUint(header, uint64(s.Turn.Time)), s.Turn.After), uint64(s.Keep))
+		}
 	case Forget:
 		header = appendStrings(header, s.Attempts)
 	default:
@@ -156,6 +173,7 @@ func (s *Step) Decode(c *command.Call) error {
 	*s = Step{Kind: Kind(readBelow(&in, uint64(Peek)+1)), Writers: s.Writers[:0], Around: s.Around[:0]}
 	flags := in.Uint()
 	s.Wait, s.Commit, s.HoldsData, s.Swept = flags&flagWait != 0, flags&flagCommit != 0, flags&flagHoldsData != 0, flags&flagSwept != 0
+	s.IsOpen, s.MayHoldBoard = flags&flagOpen != 0, flags&flagMayHoldBoard != 0
 	s.Slot, s.Attempt, s.Era, s.Age = readSlot(&in), in.Bytes(), int64(in.Uint()), int64(in.Uint())
 	if s.ID = c.RequestID; s.ID != nil {
 		s.Key, s.Fingerprint = in.Bytes(), in.Uint()
@@ -167,6 +185,10 @@ func (s *Step) Decode(c *command.Call) error {
 	case Decide:
 		s.Restores, s.RefusalAfter, s.Refusal = in.Uint(), int(readBelow(&in, uint64(len(c.Commands))+1)), in.Bytes()
 		s.Writers, s.Around = readSlots(&in, s.Writers), readStrings(&in, s.Around)
+	case Finish:
+		if s.IsOpen {
+			s.Turn, s.Keep = Turn{readTime(&in), in.Bytes()}, readTime(&in)
+		}
 	case Forget:
 		s.Attempts = readStrings(&in, nil)
 	default:

@@ -23,6 +23,9 @@ const (
 // A Sweeper stands in for coordinators that have died (T11). It never decides by itself: it asks a lock's pivot
 // to give up, and passes on the answer (T6). Time says only when to ask. The zero value is ready.
 type Sweeper struct {
+	// HoldsUp, if set, is the Gate's of an open lock's partition. Such a lock is swept sooner, since that can abort nothing.
+	HoldsUp func(*Lock) bool
+
 	chores       map[any]*chore          // by *Lock or *Commit
 	coordinators map[string]*coordinator // by the process in their attempts' names
 	round        int
@@ -40,7 +43,9 @@ type chore struct {
 	lock   *Lock
 	commit *Commit
 	// unfinished are the commit's writers that have yet to answer.
-	unfinished       []clustermap.Slot
+	unfinished []clustermap.Slot
+	// order is the commit's, if its shares are open.
+	order            Order
 	coordinator      *coordinator
 	since, notBefore time.Duration
 	round            int // in which the record was last seen
@@ -66,7 +71,9 @@ func (s *Sweeper) Visit(errands []Errand, records *Records, leads func() bool, n
 		if lock.IsPop {
 			continue
 		}
-		if c := s.choreFor(lock, lock.Attempt, leads, now); c.comesDue(now, lockPatience) && leads() && !broken.Rule("T11 locks are not swept") {
+		c := s.choreFor(lock, lock.Attempt, leads, now)
+		isUrgent := lock.IsOpen && now >= max(c.since+SweepInterval, c.notBefore) && s.HoldsUp != nil && s.HoldsUp(lock)
+		if c.comesDue(now, lockPatience, isUrgent) && leads() && !broken.Rule("T11 locks are not swept") {
 			c.lock = lock
 			step := Step{Kind: GiveUp, Slot: lock.Pivot, Attempt: lock.Attempt}
 			if broken.Rule("T6 a sweep frees a lock without asking") {
@@ -76,9 +83,12 @@ func (s *Sweeper) Visit(errands []Errand, records *Records, leads func() bool, n
 		}
 	}
 	for _, commit := range records.Commits() {
-		if c := s.choreFor(commit, commit.Attempt, leads, now); c.comesDue(now, commitPatience) && leads() && !broken.Rule("T11 commit records are not swept") {
+		if c := s.choreFor(commit, commit.Attempt, leads, now); c.comesDue(now, commitPatience, false) && leads() && !broken.Rule("T11 commit records are not swept") {
 			if c.commit == nil {
 				c.commit, c.unfinished = commit, slices.Clone(commit.Writers)
+				if commit.Time != 0 {
+					c.order = records.OrderOf(commit)
+				}
 			}
 			if broken.Rule("T8 a sweep forgets an old commit record") {
 				c.unfinished = nil
@@ -109,8 +119,8 @@ func (s *Sweeper) choreFor(record any, attempt []byte, leads func() bool, now ti
 	return c
 }
 
-func (c *chore) comesDue(now, patience time.Duration) bool {
-	if now < c.notBefore || now < min(max(c.since, c.coordinator.activeAt)+patience, c.since+mostPatience) {
+func (c *chore) comesDue(now, patience time.Duration, isUrgent bool) bool {
+	if now < c.notBefore || !isUrgent && now < min(max(c.since, c.coordinator.activeAt)+patience, c.since+mostPatience) {
 		return false
 	}
 	c.notBefore = now + sweepAgain
@@ -122,9 +132,14 @@ func (c *chore) settleCommit(errands []Errand) []Errand {
 		return append(errands, c.errand(Step{Kind: Forget, Slot: c.commit.Pivot, Attempts: [][]byte{c.commit.Attempt}}))
 	}
 	for _, slot := range c.unfinished {
-		errands = append(errands, c.errand(Step{Kind: Finish, Slot: slot, Attempt: c.commit.Attempt, Commit: true}))
+		errands = append(errands, c.errand(finishOf(c.commit.Attempt, slot, true, &c.order)))
 	}
 	return errands
+}
+
+// finishOf takes a zero order unless the attempt has committed with open shares.
+func finishOf(attempt []byte, slot clustermap.Slot, commit bool, order *Order) Step {
+	return Step{Kind: Finish, Slot: slot, Attempt: attempt, Commit: commit, IsOpen: order.Time != 0, Turn: order.TurnIn(slot)}
 }
 
 // EndRound follows a Visit to each partition that has records, and forgets those that are gone.
@@ -138,12 +153,12 @@ func (s *Sweeper) EndRound() {
 func (e *Errand) IsFor(other Errand) bool { return e.chore == other.chore }
 
 // Next returns the errands that follow from an answer.
-func (e *Errand) Next(outcome Outcome) []Errand {
+func (e *Errand) Next(answer *Answer) []Errand {
 	e.chore.isAnswered = true
 	switch c := e.chore; {
 	case e.Kind == GiveUp:
-		return []Errand{c.errand(Step{Kind: Finish, Slot: c.lock.Slot, Attempt: e.Attempt, Commit: outcome == Committed})}
-	case e.Kind == Finish && slices.Contains(c.unfinished, e.Slot):
+		return []Errand{c.errand(finishOf(e.Attempt, c.lock.Slot, answer.HasCommitted(), &answer.Order))}
+	case e.Kind == Finish && answer.Outcome == Done && slices.Contains(c.unfinished, e.Slot):
 		c.unfinished = slices.DeleteFunc(c.unfinished, func(slot clustermap.Slot) bool { return slot == e.Slot })
 		if len(c.unfinished) == 0 {
 			return c.settleCommit(nil)

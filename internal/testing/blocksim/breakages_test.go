@@ -38,6 +38,16 @@ var breakages = []string{
 	"T14 the pivot needs no instant in common with the votes",
 	"T14 peeks need no instant in common",
 	"T15 a block with a request ID changes its pivot without a referral",
+	"G1 open shares of different pivots hold a key together",
+	"G2 a commit names no predecessors",
+	"G3 a share runs before its predecessor",
+	"G3 a cut runs shares in the order of their locks",
+	"G4 a call passes the shares that it found",
+	"G4 a call passes a share that lacks one of its keys",
+	"G6 a decision is earlier than a Prepare",
+	"G6 a share runs at the time of its Finish",
+	"G6 a Finish does not move its keys' time",
+	"G6 a call runs ahead at its own time",
 	"C1 the riders of a convoy in doubt go on alone",
 	"C1 a rider is refused while its convoy goes on",
 	"C2 a call takes the reply of another",
@@ -48,6 +58,7 @@ var breakages = []string{
 var stalls = []string{
 	"T11 locks are not swept",
 	"T11 commit records are not swept",
+	"G5 a share keeps no replies",
 	"the youngest waiter goes first",
 }
 
@@ -60,7 +71,7 @@ func TestBrokenRulesAreCaught(t *testing.T) {
 	}
 	for _, rule := range slices.Concat(breakages, stalls) {
 		t.Run(rule, func(t *testing.T) {
-			test := cmp.Or(map[byte]string{'T': "^TestSeeds$", 'C': "^TestCrowds$"}[rule[0]], "^TestWorkers")
+			test := cmp.Or(map[byte]string{'T': "^TestSeeds$", 'C': "^TestCrowds$", 'G': "^TestMatches$"}[rule[0]], "^TestWorkers")
 			if strings.HasPrefix(rule, "T14") {
 				test = "^TestExpiry$"
 			} else if strings.HasPrefix(rule, "T15") {

@@ -25,7 +25,7 @@ var (
 )
 
 func readsOfAllKeys() []string {
-	lines := []string{"ZRANGE board 0 -1 WITHSCORES"}
+	lines := []string{"ZRANGE board 0 -1 WITHSCORES", "ZRANGE " + hotBoard + " 0 -1 WITHSCORES", "ZRANGE " + weekBoard + " 0 -1 WITHSCORES"}
 	for _, key := range slices.Concat(wallets, tickets) {
 		lines = append(lines, "GET "+key)
 	}
@@ -84,12 +84,14 @@ type operation struct {
 	began    time.Duration
 	// twin has the same request ID and the opposite order, as after a careless retry.
 	twin *operation
+	// isInOneSlot has it go straight to its primary, as one command does.
+	isInOneSlot bool
 	// keepsOrder says that it gets no twin.
 	keepsOrder bool
 	// peeksFor is set, and nothing else, if this stands for the read at the pivot of a block that takes no locks.
 	peeksFor *operation
-	// replies are those that the serial history has given it.
-	replies [][]byte
+	// runs are its places in the serial history.
+	runs []*run
 }
 
 // A guard is a watch or an IFVERSION.
@@ -115,7 +117,7 @@ func (op *operation) writes() bool {
 	return slices.ContainsFunc(op.commands, func(cmd command.Command) bool { return cmd.Writes() })
 }
 
-func (op *operation) hasSucceeded() bool { return len(op.replies) > 0 && !resp.IsError(op.replies[0]) }
+func (op *operation) hasSucceeded() bool { return len(op.runs) > 0 && !resp.IsError(op.runs[0].reply) }
 
 func (op *operation) isStoppedByWatch(reply []byte) bool {
 	return len(op.watches) > 0 && bytes.Equal(reply, resp.AppendNullArray(nil))
@@ -199,7 +201,7 @@ func (w *world) addGuard(op *operation) {
 
 // try sends an operation once: to its primary if it is one command, and otherwise through a gateway. It passes on nil for a setback.
 func (w *world) try(op *operation, done func(reply []byte)) {
-	wasSettled := len(op.replies) > 0
+	wasSettled := len(op.runs) > 0
 	finish := func(reply []byte) {
 		if reply == nil || command.RefusalIn(reply) != command.NotRefused {
 			done(nil)
@@ -208,12 +210,14 @@ func (w *world) try(op *operation, done func(reply []byte)) {
 		w.history.checkReply(op, reply, wasSettled)
 		done(reply)
 	}
-	if len(op.commands) > 1 {
+	if len(op.commands) > 1 && !op.isInOneSlot {
 		w.coordinate(op, func(result coordinator.Result) { finish(result.Reply) })
 		return
 	}
 	var block command.Block
-	must(0, block.Add(op.commands[0]))
+	for _, cmd := range op.commands {
+		must(0, block.Add(cmd))
+	}
 	w.partitionOf(clustermap.SlotOf(op.commands[0].Key)).ask(block.AppendPayload(nil), op, finish)
 }
 

@@ -17,6 +17,7 @@ type process struct {
 	name      int
 	lines     coordinator.Lines
 	crossings coordinator.Crossings
+	boards    coordinator.Boards
 	gateways  []*gateway
 	dead      bool
 }
@@ -36,7 +37,7 @@ const errTimedOut command.Error = "CLUSTERDOWN timed out"
 func (w *world) coordinate(op *operation, done func(coordinator.Result)) {
 	g := &gateway{world: w, process: w.nextProcess(), op: op, done: done}
 	transaction := coordinator.New(g, coordinator.Request{
-		Watches: op.watches, Commands: op.commands, HidesOwnID: true, Lines: &g.lines, Crossings: &g.crossings,
+		Watches: op.watches, Commands: op.commands, HidesOwnID: true, Lines: &g.lines, Crossings: &g.crossings, Boards: &g.boards,
 	})
 	g.gateways, w.history.gateways[transaction] = append(g.gateways, g), g
 	transaction.Start()

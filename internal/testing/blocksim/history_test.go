@@ -3,8 +3,8 @@ package blocksim
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -21,6 +21,7 @@ const serialPartition clustermap.PartitionID = partitionCount
 
 // A history runs each operation whole, at the instant at which its deciding entry or its read runs. That lies between
 // the operation's start and its reply. So if every reply is the history's, the world is strictly serializable.
+// A call that runs ahead of open shares goes before their blocks instead, if those were decided after its start (serial_test.go).
 type history struct {
 	*world
 	gateways     map[*coordinator.Transaction]*gateway
@@ -30,40 +31,38 @@ type history struct {
 	deadlines map[string]int64
 	// expiredAt has the last deadline at which each did expire.
 	expiredAt map[string]int64
-	lockedAt  map[*twophase.Lock]time.Duration
+	// clocks has the time that each attempt's latest vote has read.
+	clocks   map[string]int64
+	runs     []*run
+	lockedAt map[*twophase.Lock]time.Duration
 }
 
 func newHistory(w *world) history {
 	return history{
 		world: w, gateways: map[*coordinator.Transaction]*gateway{}, deciding: map[string][]*coordinator.Transaction{},
-		deadlines: map[string]int64{}, expiredAt: map[string]int64{}, lockedAt: map[*twophase.Lock]time.Duration{},
+		clocks: map[string]int64{}, deadlines: map[string]int64{}, expiredAt: map[string]int64{}, lockedAt: map[*twophase.Lock]time.Duration{},
 	}
 }
 
-func (h *history) runSerially(payload []byte) []byte {
-	var reply call.Reply
-	h.machine.apply(serialPartition, call.Entry{Time: origin}, call.New(payload), &reply)
-	return reply.Body
-}
-
-func (h *history) ask(line string) resp.Value {
-	cmd := parse(line)
-	return valueOf(h.runSerially(cmd.AppendPayload(nil)))
-}
-
-// isAboutID reports whether a reply only refuses a request ID, or refers it to another slot.
+// isAboutID reports whether a reply only refuses a request ID, refers it to another slot, or is a receipt.
 func isAboutID(reply []byte) bool {
 	message := resp.ErrorMessage(reply)
-	return strings.HasPrefix(message, "ID") || strings.HasPrefix(message, "UNKNOWN this block is decided under")
+	return strings.HasPrefix(message, "ID") || strings.HasPrefix(message, "UNKNOWN this block ")
 }
 
 // observe is shown each call as it ends.
 func (h *history) observe(r *request, reply []byte) {
 	if r.op != nil && r.op.peeksFor != nil {
-		if op := r.op.peeksFor; !h.seesTwoTimes(op) {
-			op.replies = append(op.replies, h.outcomeOf(op))
-		}
+		h.place(r, &run{op: r.op.peeksFor, isPeek: true})
 		return
+	}
+	if isPeek := r.op == nil || r.op.peeksFor != nil; isPeek && r.passed != nil { // it too may see a ticket expire
+		for key := range r.Keys() {
+			h.place(r, &run{expires: string(key)})
+		}
+	}
+	if r.Step != nil && r.Step.Kind == twophase.Prepare {
+		h.clocks[string(r.Step.Attempt)] = max(h.clocks[string(r.Step.Attempt)], answerIn(reply).Span.Clock)
 	}
 	if r.Step == nil || r.Step.Kind != twophase.Decide {
 		h.observeOperation(r, r.op, reply)
@@ -72,6 +71,10 @@ func (h *history) observe(r *request, reply []byte) {
 	answer, transactions := answerIn(reply), h.deciding[string(r.Payload)]
 	h.counts["decisions "+answer.Outcome.String()]++
 	if answer.Outcome == twophase.LacksKey || r.Step.IsTrial { // its reply is no client's
+		return
+	}
+	if answer.Outcome == twophase.Ordered {
+		h.observeOrdered(r, h.gateways[transactions[0]], answer)
 		return
 	}
 	rest, isArray := resp.ArrayElements(answer.Reply)
@@ -89,6 +92,16 @@ func (h *history) observe(r *request, reply []byte) {
 	}
 }
 
+// observeOrdered places a block with open shares, whose reply only its client will see.
+func (h *history) observeOrdered(r *request, g *gateway, answer twophase.Answer) {
+	g.committed = true
+	h.checkDenial(g)
+	if !slices.ContainsFunc(g.op.runs, func(other *run) bool { return bytes.Equal(other.attempt, r.Step.Attempt) }) {
+		h.checkFirstRun(g.op, nil)
+		h.place(r, &run{op: g.op, attempt: bytes.Clone(r.Step.Attempt), time: answer.Order.Time})
+	}
+}
+
 func cutArray(elements []byte, count int) (array, rest []byte) {
 	array, rest = resp.AppendArray(nil, count), elements
 	for range count {
@@ -103,20 +116,31 @@ func (h *history) observeOperation(r *request, op *operation, reply []byte) {
 	if op == nil || r.Repeats || len(reply) == 0 || isAboutID(reply) || op.isStoppedByWatch(reply) {
 		return
 	}
-	if op.writes() && len(op.replies) > 0 || op.twin != nil && op.twin.hasSucceeded() && !resp.IsError(reply) {
+	h.checkFirstRun(op, reply)
+	next := &run{op: op, reply: reply, isKnown: true}
+	if s := r.Step; s == nil {
+		next.time = h.timeOf(clustermap.SlotOf(op.commands[0].Key))
+	} else {
+		next.time = cmp.Or(s.Time, h.clocks[string(s.Attempt)], max(h.timeOf(s.Slot), s.Span.From))
+	}
+	h.place(r, next)
+}
+
+func (h *history) timeOf(slot clustermap.Slot) int64 {
+	return h.machine.Store().Partition(h.partitionOf(slot).id).Time()
+}
+
+func (h *history) checkFirstRun(op *operation, reply []byte) {
+	if op.writes() && len(op.runs) > 0 || op.twin != nil && op.twin.hasSucceeded() && !resp.IsError(reply) {
 		h.fail("repeated", "%v has run twice", op)
 	}
-	if h.seesTwoTimes(op) {
-		h.fail("two times", "%v finds tickets that expire at %v, after those of %v have", op, h.deadlines, h.expiredAt)
+}
+
+func keysOf(cmd *command.Command) iter.Seq[[]byte] {
+	if cmd.Spec.Is(command.RunsScript) { // it has its undeclared keys as arguments
+		return slices.Values(cmd.Args[3:])
 	}
-	if want := h.outcomeOf(op); !bytes.Equal(reply, want) && !h.mayFailEitherWay(op, reply) {
-		h.fail("not serializable", "%v has the reply %v, and in the serial history %v", op, valueOf(reply), valueOf(want))
-	}
-	op.replies = append(op.replies, reply)
-	if args := op.commands[0].Args; len(op.commands) == 1 && len(args) == 5 && string(args[3]) == "PX" {
-		p := h.partitionOf(clustermap.SlotOf(args[1]))
-		h.deadlines[string(args[1])] = h.machine.Store().Partition(p.id).Time() + must(strconv.ParseInt(string(args[4]), 10, 64))
-	}
+	return cmd.Keys()
 }
 
 // seesTwoTimes reports whether an operation would now find one ticket alive, though another has expired that was to last as long.
@@ -124,11 +148,7 @@ func (h *history) observeOperation(r *request, op *operation, reply []byte) {
 func (h *history) seesTwoTimes(op *operation) bool {
 	var span twophase.Span
 	for _, cmd := range op.commands {
-		keys := cmd.Keys()
-		if cmd.Spec.Is(command.RunsScript) { // it has its undeclared keys as arguments
-			keys = slices.Values(cmd.Args[3:])
-		}
-		for key := range keys {
+		for key := range keysOf(&cmd) {
 			span.From = max(span.From, h.expiredAt[string(key)])
 			if deadline := h.deadlines[string(key)]; deadline != 0 && h.ask("PTTL "+string(key)).Int > 0 {
 				span.Until = min(deadline, cmp.Or(span.Until, deadline))
@@ -176,8 +196,10 @@ func (h *history) checkDenial(g *gateway) {
 func (h *history) checkReply(op *operation, reply []byte, wasSettled bool) {
 	mayHaveChanged := func(g guard) bool { return g.serialVersion == 0 || h.hasChanged(g) }
 	mayRunAgain := !wasSettled || !op.writes()
+	given := slices.IndexFunc(op.runs, func(r *run) bool { return bytes.Equal(r.reply, reply) })
 	switch message := resp.ErrorMessage(reply); {
-	case slices.ContainsFunc(op.replies, func(allowed []byte) bool { return bytes.Equal(allowed, reply) }):
+	case given >= 0:
+		op.runs[given].isKnown = op.runs[given].isKnown || op.writes()
 	case op.isStoppedByWatch(reply) && mayRunAgain && slices.ContainsFunc(op.guards, mayHaveChanged):
 	case strings.HasPrefix(message, "IDREUSED") && op.twin != nil:
 	case strings.HasPrefix(message, "IDEXPIRED") && h.now-op.began > idRetention-time.Second:
@@ -187,6 +209,7 @@ func (h *history) checkReply(op *operation, reply []byte, wasSettled bool) {
 }
 
 // expire precedes and follows each entry. A ticket expires when its partition's time passes its deadline, or while it is locked the time of its lock.
+// While open shares hold it, that is left to the runs that use it.
 func (h *history) expire(id clustermap.PartitionID, entryTime int64) {
 	now := max(entryTime, h.machine.Store().Partition(id).Time())
 	for _, key := range tickets {
@@ -194,17 +217,13 @@ func (h *history) expire(id clustermap.PartitionID, entryTime int64) {
 		if deadline == 0 || deadline > now || h.partitionOf(clustermap.SlotOf(key)).id != id {
 			continue
 		}
-		if lock := h.machine.Blocks(id).LockOn([]byte(key)); lock != nil && deadline > lock.Time() {
+		if lock := h.machine.Blocks(id).LockOn([]byte(key)); lock != nil && (lock.IsOpen || deadline > lock.Time()) {
 			if h.strikes("moves with a key that only its lock keeps", 0.2) {
 				h.machine.move(id)
 			}
 			continue
 		}
-		if delete(h.deadlines, key); h.ask("PTTL "+key).Int > 0 {
-			h.counts["expired keys"]++
-			h.ask("DEL " + key)
-			h.expiredAt[key] = deadline
-		}
+		h.place(&request{}, &run{expires: key, time: now})
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// hotBoard can't be locked once it exists, and shares its slot with a ticket.
-const hotBoard = "{ana}board"
+// hotBoard is hot once it exists, and shares its slot with a ticket. So is weekBoard, with the other.
+const hotBoard, weekBoard = "{ana}board", "{ben}week"
 
 var blocksBesideHotBoard = [][]string{
 	{"EVAL return(redis.call('get',ARGV[1])) 1 {ana}declared {ana}ticket", "GET {ben}ticket"},
@@ -20,16 +20,18 @@ var blocksBesideHotBoard = [][]string{
 	{"SET {ana}ticket $n PX 1", "COPY {ben}ticket max REPLACE", "PERSIST max", "PERSIST {ana}ticket"},
 }
 
-// refusalOfHotBoard returns the answer to a Prepare that names the board, or nil.
+// refusalOfHotBoard returns the answer to a Prepare that names a hot board, or nil.
 func (p *partition) refusalOfHotBoard(r *request) []byte {
-	if r.Step == nil || r.Step.Kind != twophase.Prepare {
+	if r.Step == nil || r.Step.Kind != twophase.Prepare || r.Step.IsOpen && r.Step.MayHoldBoard {
 		return nil
 	}
-	place := slices.IndexFunc(slices.Collect(r.Keys()), func(key []byte) bool { return string(key) == hotBoard })
-	if place < 0 || p.history.ask("EXISTS "+hotBoard).Int == 0 {
+	place := slices.IndexFunc(slices.Collect(r.Keys()), func(key []byte) bool {
+		return (string(key) == hotBoard || string(key) == weekBoard) && p.history.ask("EXISTS "+string(key)).Int > 0
+	})
+	if place < 0 {
 		return nil
 	}
-	answer := twophase.Answer{Outcome: twophase.Hot, FailedAt: place}
+	answer := twophase.Answer{Outcome: twophase.Hot, FailedAt: place, Restores: uint64(r.Step.Slot)} // so hotBoard is the larger
 	return resp.AppendBulk(nil, answer.AppendTrailer(resp.AppendError(nil, "ERR hot")))
 }
 

@@ -59,13 +59,17 @@ func (m *machine) await() {
 
 func (m *machine) reset() {
 	for id := range serialPartition + 1 {
-		m.Cancel(id)
-		m.Drop(id, func() {})
-		m.apply(id, call.Entry{Time: origin}, call.New(call.SettingsPayload(settings)), nil)
-		m.apply(id, call.Entry{Time: origin}, call.New(call.GrantPayload(ampleGrant)), nil)
+		m.empty(id)
 	}
 	m.core.Unlock() // for the store's own work
 	defer m.core.Lock()
+}
+
+func (m *machine) empty(id clustermap.PartitionID) {
+	m.Cancel(id)
+	m.Drop(id, func() {})
+	m.apply(id, call.Entry{Time: origin}, call.New(call.SettingsPayload(settings)), nil)
+	m.apply(id, call.Entry{Time: origin}, call.New(call.GrantPayload(ampleGrant)), nil)
 }
 
 func (m *machine) prepare(id clustermap.PartitionID, c *call.Call) {
@@ -74,9 +78,9 @@ func (m *machine) prepare(id clustermap.PartitionID, c *call.Call) {
 	}
 }
 
-// apply runs a call as the partition's next entry, which has the given time and seed.
+// apply runs a call as the partition's next entry, which has the given time and seed, and no earlier place.
 func (m *machine) apply(id clustermap.PartitionID, entry call.Entry, c *call.Call, reply *call.Reply) call.Progress {
-	entry.Position, entry.Payload = clustermap.Position{Epoch: 1, Seq: m.Applied(id).Seq + 1}, c.Payload
+	entry.Position, entry.Payload = clustermap.Position{Epoch: 1, Seq: max(entry.Seq, m.Applied(id).Seq+1)}, c.Payload
 	return m.complete(id, c, func() call.Progress { return must(m.Apply(id, &entry, c, reply, &m.slice)) })
 }
 

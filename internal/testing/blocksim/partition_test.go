@@ -33,8 +33,14 @@ type request struct {
 	op      *operation
 	entry   call.Entry
 	arrived int64
-	span    twophase.Span // of a read that has ended
-	done    func(reply []byte)
+	// began is when it was sent, and arrivedAfter where the log ended when it came.
+	began        time.Duration
+	arrivedAfter clustermap.Seq
+	// passed has the shares that it has run ahead of, and passedAt the time of their keys.
+	passed   []*twophase.Lock
+	passedAt int64
+	span     twophase.Span // of a read that has ended
+	done     func(reply []byte)
 }
 
 var (
@@ -48,7 +54,7 @@ func (p *partition) ask(payload []byte, op *operation, done func(reply []byte)) 
 }
 
 func (p *partition) submit(r *request, done func(reply []byte)) {
-	r.done = func(reply []byte) { p.send(func() { done(reply) }) }
+	r.began, r.done = p.now, func(reply []byte) { p.send(func() { done(reply) }) }
 	if !p.strikes("lost connections", 0.03) {
 		p.send(func() { p.start(r) })
 		return
@@ -62,12 +68,32 @@ func (p *partition) submit(r *request, done func(reply []byte)) {
 func (p *partition) clock() int64 { return origin + p.now.Milliseconds() + p.skew }
 
 func (p *partition) visitor(r *request) *twophase.Visitor {
-	return &twophase.Visitor{Call: &r.Call.Call, Step: r.Step, Met: r.LockedKey, Logged: r.Writes, Arrived: r.arrived, Now: p.clock()}
+	return &twophase.Visitor{
+		Call: &r.Call.Call, Step: r.Step, Met: r.LockedKey, Logged: r.Writes, Arrived: r.arrived, Now: p.clock(), ArrivedAfter: r.arrivedAfter, Level: settings.Level,
+	}
+}
+
+func (p *partition) logEnd() clustermap.Seq {
+	return p.machine.Applied(p.id).Seq + clustermap.Seq(len(p.tail))
+}
+
+// notePassage precedes the run of a call.
+func (p *partition) notePassage(r *request) {
+	records := p.machine.Blocks(p.id)
+	if r.passed = nil; r.Kind != call.Command || r.PassesAfter == 0 {
+		return
+	}
+	if passage := records.Passage(&r.Call.Call); passage != nil {
+		r.passedAt = passage.Time()
+		r.passed = slices.DeleteFunc(slices.Clone(records.Locks()), func(lock *twophase.Lock) bool {
+			return !slices.ContainsFunc(slices.Collect(r.Keys()), lock.Covers)
+		})
+	}
 }
 
 func (p *partition) start(r *request) {
 	m, reply := p.machine, &call.Reply{}
-	r.arrived = cmp.Or(r.arrived, p.clock())
+	r.arrived, r.arrivedAfter = cmp.Or(r.arrived, p.clock()), cmp.Or(r.arrivedAfter, p.logEnd())
 	if p.strikes("failovers", 0.005) {
 		p.failOver()
 	}
@@ -76,8 +102,15 @@ func (p *partition) start(r *request) {
 		return
 	}
 	verdict := twophase.Pass
-	if records := m.Blocks(p.id); !p.gate.IsOpen(records, m.Applied(p.id).Seq) && !p.strikes("calls that miss the gate", 0.1) {
+	switch records := m.Blocks(p.id); {
+	case p.gate.IsOpen(records, m.Applied(p.id).Seq):
+	case !p.strikes("calls that miss the gate", 0.1):
 		verdict = p.gate.Judge(records, p.visitor(r))
+	case r.Step == nil && p.IntN(2) == 0:
+		verdict = twophase.PassAhead
+	}
+	if r.PassesAfter = 0; verdict == twophase.PassAhead {
+		r.PassesAfter, verdict = r.arrivedAfter, twophase.Pass
 	}
 	switch {
 	case verdict == twophase.Hold:
@@ -87,6 +120,7 @@ func (p *partition) start(r *request) {
 	case p.refusalOfHotBoard(r) != nil:
 		r.done(p.refusalOfHotBoard(r))
 	case !r.Writes && verdict == twophase.Pass:
+		p.notePassage(r)
 		p.end(r, m.read(p.id, p.clock(), r.Call, reply), reply)
 	case !r.Writes || m.Admit(p.id, r.Call, p.clock(), reply):
 		p.log(r)
@@ -102,7 +136,7 @@ func (p *partition) log(r *request) {
 	}
 	r.entry, p.tail = call.Entry{Time: p.clock(), Seed: p.Uint32()}, append(p.tail, r)
 	if r.Step != nil {
-		p.gate.NoteLogged(p.machine.Applied(p.id).Seq+clustermap.Seq(len(p.tail)), p.visitor(r))
+		p.gate.NoteLogged(p.logEnd(), p.visitor(r))
 		p.reviewAfter(r)
 	}
 	delay := p.upTo(2 * time.Millisecond)
@@ -129,6 +163,7 @@ func (p *partition) applyNext(asPrimary bool) {
 			return
 		}
 	}
+	p.notePassage(r)
 	retries := p.machine.Stats().Retries
 	progress := p.machine.apply(p.id, r.entry, r.Call, reply)
 	r.Repeats = p.machine.Stats().Retries > retries
@@ -186,6 +221,7 @@ func (p *partition) failOver() {
 // sweep is a node's tick. It reports whether the partition has anything left to settle.
 func (p *partition) sweep() (busy bool) {
 	records := p.machine.Blocks(p.id)
+	p.sweeper.HoldsUp = p.gate.HoldsUp
 	p.runErrands(p.sweeper.Visit(nil, records, func() bool { return p.now >= p.upAt }, p.now))
 	p.sweeper.EndRound()
 	p.history.checkAges(records)
@@ -198,7 +234,7 @@ func (p *partition) runErrands(errands []twophase.Errand) {
 		p.counts["errands of sweeps"]++
 		p.partitionOf(errand.Slot).ask(errand.AppendPayload(nil, nil), nil, func(reply []byte) {
 			if !resp.IsError(reply) {
-				p.runErrands(errand.Next(answerIn(reply).Outcome))
+				p.runErrands(errand.Next(new(answerIn(reply))))
 			}
 		})
 	}

@@ -67,7 +67,7 @@ func (o *openPops) read(chunks iter.Seq2[[]call.Entry, error]) error {
 			switch i := slices.Index(o.undecided, o.records.LockOf(&step)); {
 			case i < 0:
 			case step.Commit:
-				o.undecided, o.records = slices.Delete(o.undecided, i, i+1), o.records.WithCommit(&step)
+				o.undecided, o.records = slices.Delete(o.undecided, i, i+1), o.records.WithCommit(&step, 0)
 			default:
 				o.leaveOut(o.undecided[i])
 			}
@@ -95,7 +95,7 @@ func (o *openPops) leaveOutUndelivered(p clustermap.PartitionID, delivered *deli
 func (o *openPops) conclude() *twophase.Records {
 	records := o.records
 	for _, lock := range o.undecided {
-		records = records.WithCommit(new(twophase.FinishOfPop(lock.Attempt, lock.Slot, true)))
+		records = records.WithCommit(new(twophase.FinishOfPop(lock.Attempt, lock.Slot, true)), 0)
 	}
 	return records
 }

@@ -193,13 +193,13 @@ func (r *rebuilder) replay(ctx context.Context, p clustermap.PartitionID, store 
 	}
 	job := replay.Job{Partition: p, Base: codecs.base, Entries: r.spools[p].entries(codecs.entries), Until: r.cut[p]}
 	if r.verdicts.has(p) {
-		job.Committed = r.verdicts.committed
+		job.PivotOf = r.verdicts.pivotOf
 	}
 	made := note{Partition: int(p), Stage: exported}
 	draft := fileWriter{path: filepath.Join(r.scratch(), scratchDraft+partitionFile(p)), compressor: codecs.compressor}
 	err = store.Replay(ctx, job, func(result *snapshot.Snapshot) (err error) {
 		export := r.export
-		if job.Committed == nil {
+		if job.PivotOf == nil {
 			records, err := r.withVerdicts(ctx, p, result.State.Blocks, codecs.entries)
 			if err != nil {
 				return err

@@ -17,7 +17,7 @@ type verdicts struct {
 	mutex      sync.Mutex
 	partitions int
 	records    map[clustermap.PartitionID]*twophase.Records
-	// waiting are the partitions with a locked share that writes. They are exported once all pivots have been replayed.
+	// waiting are the partitions with a locked share that writes, or has replies to store. They are exported once all pivots have been replayed.
 	waiting []int
 }
 
@@ -30,7 +30,7 @@ func (v *verdicts) note(p clustermap.PartitionID, records *twophase.Records) (wa
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.records[p] = records
-	if waits = slices.ContainsFunc(records.Locks(), func(lock *twophase.Lock) bool { return lock.Writes }); waits {
+	if waits = slices.ContainsFunc(records.Locks(), func(lock *twophase.Lock) bool { return lock.Writes || lock.ID != nil }); waits {
 		v.waiting = append(v.waiting, int(p))
 	}
 	return waits
@@ -86,7 +86,7 @@ func (v *verdicts) missingPivots() (pivots []int) {
 	return slices.Compact(pivots)
 }
 
-// committed may be called once no pivot is missing.
-func (v *verdicts) committed(lock *twophase.Lock) bool {
-	return v.of(lock.Pivot.Partition(v.partitions)).Confirms(lock)
+// pivotOf may be called once no pivot is missing.
+func (v *verdicts) pivotOf(lock *twophase.Lock) *twophase.Records {
+	return v.of(lock.Pivot.Partition(v.partitions))
 }

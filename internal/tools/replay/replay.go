@@ -50,8 +50,8 @@ type Job struct {
 	Entries iter.Seq2[[]call.Entry, error]
 	// Until is the last entry to apply.
 	Until clustermap.Position
-	// Committed, if set, is asked about each share of a block across slots that is still locked then. Those that it names are run.
-	Committed func(*twophase.Lock) bool
+	// PivotOf, if set, returns the records that decide a share of a block across slots which is still locked then. The committed ones are run.
+	PivotOf func(*twophase.Lock) *twophase.Records
 }
 
 // A Store replays one partition at a time.
@@ -150,16 +150,15 @@ func (s *Store) applyAll(ctx context.Context, job Job, base clustermap.Position)
 func (s *Store) finishCommitted(ctx context.Context, job Job) error {
 	var state records.State
 	s.onCore(func() { state = *s.engine.Store().Partition(job.Partition).State() })
+	if job.PivotOf == nil {
+		return nil
+	}
 	at := job.Until
-	for _, lock := range state.Blocks.Locks() {
-		if job.Committed == nil || !job.Committed(lock) {
-			continue
-		}
-		finish := twophase.Step{Kind: twophase.Finish, Slot: lock.Slot, Attempt: lock.Attempt, Commit: true}
+	for _, finish := range state.Blocks.Finishes(job.PivotOf) {
 		// The grant ends a stop, behind which the step would be skipped.
 		for _, payload := range [][]byte{call.GrantPayload(state.Settings.DiskGrant), finish.AppendPayload(nil, nil)} {
 			at.Seq++
-			if err := s.apply(ctx, job.Partition, []call.Entry{{Position: at, Time: state.Time(), Payload: payload}}); err != nil {
+			if err := s.apply(ctx, job.Partition, []call.Entry{{Position: at, Time: max(state.Time(), finish.Turn.Time), Payload: payload}}); err != nil {
 				return fmt.Errorf("finish a block across slots: %w", err)
 			}
 		}

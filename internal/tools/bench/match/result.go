@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"lanternfall.example/tallow/internal/tools/bench/measure"
 	"lanternfall.example/tallow/internal/tools/bench/workload"
@@ -24,6 +25,8 @@ type Result struct {
 	Conflicts int
 	// Halves counts the reads that saw a part of a match.
 	Halves int
+	// The operations that waited for a long time began at SlowFrom, and had ended by SlowUntil.
+	SlowFrom, SlowUntil time.Duration
 	// Overloaded says that the run was ended for its backlog.
 	Overloaded bool
 	// Errors counts the operations that failed, by their errors.
@@ -33,6 +36,18 @@ type Result struct {
 	// WrongPlayers counts those whose score, experience or gold differs from what was acknowledged.
 	WrongPlayers int
 	WrongExample string
+}
+
+const longWait = 200 * time.Millisecond
+
+func (r *Result) noteWait(began, took time.Duration) {
+	if took < longWait {
+		return
+	}
+	if r.SlowUntil == 0 || began < r.SlowFrom {
+		r.SlowFrom = began
+	}
+	r.SlowUntil = max(r.SlowUntil, began+took)
 }
 
 // Err says why the benchmark failed.
@@ -65,6 +80,9 @@ func (r *Result) Print(w io.Writer) {
 		if times.Count() > 0 {
 			measure.PrintRow(w, []string{"get", "score", "other"}[i], times, r.Seconds)
 		}
+	}
+	if r.SlowUntil != 0 {
+		measure.Printf(w, "waits over %v: from %.1f s to %.1f s\n", longWait, r.SlowFrom.Seconds(), r.SlowUntil.Seconds())
 	}
 	measure.Printf(w, "trades refused since the wallet had changed: %d\n", r.Conflicts)
 	measure.Printf(w, "reads that saw half a match: %d\n", r.Halves)

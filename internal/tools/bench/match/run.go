@@ -36,7 +36,7 @@ type Plan struct {
 	Warmup, Duration time.Duration
 	// Separate sends a block for each slot, all at once. That is not atomic.
 	Separate bool
-	// Gateway, if set, is where the servers connect as plain Redis clients.
+	// Gateway, if set, has the addresses, between commas, to which the servers connect in turn as plain Redis clients.
 	Gateway string
 }
 
@@ -143,7 +143,7 @@ func (r *run) sendUnpaced(ctx context.Context, servers []server) {
 }
 
 // longestBacklog ends a run that the store can't keep up with.
-const longestBacklog = 5 * time.Second
+const longestBacklog = 20 * time.Second
 
 // sendPaced times each operation from when it was due, so that a stall counts for all that it delays.
 func (r *run) sendPaced(ctx context.Context, servers []server) {
@@ -176,6 +176,7 @@ func (r *run) operate(s server, began time.Time) {
 			result.Errors[err.Error()]++
 		} else if !began.Before(r.origin) {
 			drawn.times.Record(took)
+			result.noteWait(began.Sub(r.origin), took)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package match
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -24,13 +25,17 @@ type server interface {
 // connect returns servers that must be closed, even with an error.
 func connect(ctx context.Context, options client.Options, plan Plan) (servers []server, err error) {
 	const workers = 32
-	gateway := &stock.Cluster{User: options.User, Password: options.Password, TLS: options.TLS, Patience: options.Timeout}
-	for slot := range clustermap.Slot(clustermap.SlotCount) {
-		gateway.Route(slot, plan.Gateway)
+	var gateways []*stock.Cluster
+	for address := range strings.SplitSeq(plan.Gateway, ",") {
+		gateway := &stock.Cluster{User: options.User, Password: options.Password, TLS: options.TLS, Patience: options.Timeout}
+		for slot := range clustermap.Slot(clustermap.SlotCount) {
+			gateway.Route(slot, address)
+		}
+		gateways = append(gateways, gateway)
 	}
-	for range plan.Servers {
+	for i := range plan.Servers {
 		if plan.Gateway != "" {
-			servers = append(servers, plainServer{gateway.NewClient()})
+			servers = append(servers, plainServer{gateways[i%len(gateways)].NewClient()})
 			continue
 		}
 		own, err := client.New(options)

@@ -1,0 +1,92 @@
+package engine_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// openAttempt prepares the open share of a block that scores on a board.
+func (n *node) openAttempt(id, share, want string) *attempt {
+	a := n.attempt(id, "ZINCRBY board 1 m; "+share)
+	a.step.IsOpen = true
+	a.step.Span = a.prepare(share, want).Span
+	return a
+}
+
+// order decides such a block, and returns its Finish.
+func (a *attempt) order() twophase.Step {
+	step := a.step
+	step.Kind, step.Slot = twophase.Decide, step.Pivot
+	order := a.send(step, a.block(splitBlock("ZINCRBY board 1 m")...), "ordered -UNKNOWN this block has run...").Order
+	slot := step.Writers[0]
+	return twophase.Step{Kind: twophase.Finish, Slot: slot, Attempt: step.Attempt, Commit: true, IsOpen: true, Turn: order.TurnIn(slot)}
+}
+
+func TestOpenSharesRunInTheOrderOfTheirDecisions(t *testing.T) {
+	n := newSteppingNode(t)
+	a, b := n.openAttempt("a", "RPUSH history a", "opened..."), n.openAttempt("b", "RPUSH history b", "opened...")
+	first, second := b.order(), a.order()
+	a.send(second, nil, "locked")
+	b.send(first, nil, "done *[:1]")
+	a.send(second, nil, "done *[:2]")
+	b.send(first, nil, "done *[:1]")
+	b.prepare("RPUSH history b", "ended")
+	n.expect("LRANGE history 0 -1", `*["b" "a"]`)
+	n.expectSameOnBackup()
+}
+
+func TestShareVotesBelowLevel6(t *testing.T) {
+	n := newSteppingNodeAt(t, clustermap.Level5)
+	n.openAttempt("a", "INCR wallet", "agreed *[:1]")
+	n.openAttempt("b", "INCR wallet", "locked")
+}
+
+func TestOpenShareFindsFieldsAsTheyWereAtItsDecision(t *testing.T) {
+	for _, fields := range []int{1, 2000} {
+		n := newSteppingNode(t)
+		n.fill("HSET", "quests", fields, func(i int) []string { return []string{fmt.Sprint("f", i), "v"} })
+		n.expect("HSETEX quests PX 10 FIELDS 1 early v", ":1")
+		n.expect("HSETEX quests PX 20 FIELDS 1 late v", ":1")
+		a := n.openAttempt("a", "HLEN quests; HSETEX quests PX 2 FIELDS 1 brief v", "opened...")
+		n.now += 15
+		finish := a.order()
+		n.now += 15
+		b := n.openAttempt("b", "HLEN quests", "opened...")
+		a.send(finish, nil, fmt.Sprintf("done *[:%d :1]", fields+1))
+		b.send(b.order(), nil, fmt.Sprintf("done *[:%d]", fields))
+		n.expect("HLEN quests", fmt.Sprint(":", fields))
+		n.expectSameOnBackup()
+	}
+}
+
+// Each share is within the limits when it is prepared, and the first takes the second past them.
+func TestCommittedOpenShareIsNeverRefused(t *testing.T) {
+	n := newSteppingNode(t)
+	n.changeSettings(func(s *clustermap.Settings) { s.CallVisits = 100 })
+	members := make([]string, 200)
+	for i := range members {
+		members[i] = fmt.Sprint(i, strings.Repeat("m", 10))
+	}
+	var finishes []twophase.Step
+	var last *attempt
+	for i, share := range []string{"RPUSH history " + strings.Join(members, " "), "LPOS history none; INCR {history}n"} {
+		last = n.openAttempt(fmt.Sprint(i), share, "opened...")
+		finishes = append(finishes, last.order())
+	}
+	last.send(finishes[0], nil, "done *[:200]")
+	last.send(finishes[1], nil, "done *[_ :1]")
+	n.openAttempt("late", "LPOS history none", "refused -OOM...")
+}
+
+func TestReadInAnOpenShareFailsAloneIfItHasOutgrownItsReply(t *testing.T) {
+	n := newSteppingNode(t)
+	a := n.openAttempt("a", fmt.Sprint("SETRANGE banner ", 2*twophase.MaxVoteBytes, " x"), "opened...")
+	b := n.openAttempt("b", "GET banner; INCR {banner}views", "opened...")
+	a.send(a.order(), nil, "done...")
+	b.send(b.order(), nil, "done *[-OOM this read's reply has grown...")
+	n.expect("GET {banner}views", `"1"`)
+}
