@@ -103,6 +103,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [locks](locks.md): Locks live in a partition's state, and are checked where a key is opened.
 - [block-coordinator](block-coordinator.md): A command across slots locks first, and then runs at a node on scratch keys.
 - [block-time](block-time.md): A block across slots acts at one instant.
+- [open-shares](open-shares.md): The blocks of one board share their locks, and run in the order of its log.
 - [convoys](convoys.md): A gateway commits blocks that want the same keys together.
 - [referrals](referrals.md): A request ID whose block must be decided in another slot stores a referral to it.
 - [scripts](scripts.md): Each entry carries its script, which every replica runs under the same limits.

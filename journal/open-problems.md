@@ -87,7 +87,6 @@ Two rules that a change can break without any compiler error: every path that wr
 | A new node revives no partition, where two machines failed one after the other | [L8](bugs/L8.md) |
 | Three failures can lose a stack of 64 pops | Keep what the backups have heard through a restart: [Q2](bugs/Q2.md) |
 | Pops across slots, some scripts, and deep mixed pipelines are final at once | [A42](bugs/A42.md) |
-| A block's score appears late | A design with no lock and no refusal: [L34](bugs/L34.md) |
 | Another program takes a copy's space | Preallocate its files: [D54](bugs/D54.md) |
 
 ## Tests that still avoid the default settings

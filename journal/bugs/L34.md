@@ -1,6 +1,6 @@
 # L34: a block beside a hot board sees both sides of an expiry
 
-**Fixed for what a block sees. Others can still see its score late.** The table is from before the fixes.
+**Fixed.** The holds and trials below are gone from the coordinator, and [open shares](../open-shares.md) replace them. The table is from before the fixes.
 
 **Found by** the test of the second fix of [U20](U20.md). Release 0.3 has it too, and for every key of the pivot.
 
@@ -46,10 +46,10 @@ On real processes, in one run each of 15 blocks:
 
 **Cost.** One more attempt and one more commit, only for a block that expiry has already made start again.
 
-**Open.** The block's score appears at its decision, a commit or two after its instant. A reader of the board in between misses it, even if it knows by the clock that a key which the block found has expired. While the votes set the instant, only a lock on the board or a refusal prevents that.
+**What was left.** The block's score appears at its decision, a commit or two after its instant. A reader of the board in between misses it, even if it knows by the clock that a key which the block found has expired. While the votes set the instant, only a lock on the board or a refusal prevents that.
 
-A tester found a third way, by reasoning, for blocks whose other shares can't fail or feed a command across slots. The decision's time would be the instant, and each Finish would run its share as of then and give its replies. The request ID's reply would be known only after those, and need another entry and a recovery of its own. It was not built.
+A tester found a third way, by reasoning, for blocks whose other shares can't fail or feed a command across slots. The decision's time would be the instant, and each Finish would run its share as of then and give its replies. The request ID's reply would be known only after those, and need another entry and a recovery of its own. That is now [built](../open-shares.md), and such a block takes one attempt. Any other no longer acts before its decision: it gets `TRYAGAIN` ([U20](U20.md)). From level 6 a node answers the same to a gateway of release 0.4.
 
 The tester also ran matches beside a hot board, for 3 s each. The manual's match was never refused, nor one beside expiring fields or keys that live 100 ms. One that sets a key for 2 ms and scores a member that others keep scoring got `TRYAGAIN` in 9 of 29 calls, and in none of 68 before the trial.
 
-**Tests.** `TestPivotNamesAnUndeclaredKeyThatMayHaveChangedSinceItsHold`, `TestHotPivotSeesNoWriteFromAfterItsVotesExpired` and `TestOpenBugHotBoardLacksABlocksScoreAfterItsVotesExpired` in `internal/exec/engine`, and `TestHotPivotThatOnlyReadsKeepsItsTrialsReplies` in `internal/client/coordinator`.
+**Tests.** `TestPivotNamesAnUndeclaredKeyThatMayHaveChangedSinceItsHold`, `TestHotPivotSeesNoWriteFromAfterItsVotesExpired` and `TestHotBoardGetsNoScoreAfterItsVotesExpired` in `internal/exec/engine`, and `TestHotPivot` and `TestMatches` in `internal/testing/blocksim`.

@@ -1,5 +1,7 @@
 # U20: a match on a hot board never commits beside a hash of expiring fields
 
+**Fixed for blocks with [open shares](../open-shares.md)**, which replace the holds and trials below.
+
 **Found by** the tester of the fix for [L2](L2.md), which caused it.
 
 **How it showed.** A block scored on a hot board, set a marker in its slot, and set one field of a hash elsewhere, in which some field expired every 2 ms. All of 20 got `TRYAGAIN`, as did blocks that only read. At c65b260 all committed.
@@ -26,8 +28,8 @@ Such a block takes three attempts, and took 6 to 21 ms on a crowded machine. Oth
 
 A Decide that needs an undeclared key now names it, and the next attempt holds that too ([L34](L34.md)).
 
-**Without a hold.** A pivot has none if it has over 4,096 keys, names only the board, or has lacked more than eight keys. It now commits by a trial ([L34](L34.md)). Of 15 blocks with twelve absent undeclared keys, all got `TRYAGAIN` before, and none after. `TestHotPivotCommitsWithAnyNumberOfUndeclaredKeys` shows it.
+**Without a hold.** A pivot has none if it has over 4,096 keys, names only the board, or has lacked more than eight keys. It now commits by a trial ([L34](L34.md)). Of 15 blocks with twelve absent undeclared keys, all got `TRYAGAIN` before, and none after.
 
 **Tests.** `TestVoteHeedsOnlyTheFieldsThatItUses`, `TestPivotUsesItsHeldKeysAsOfTheBlocksTime`, `TestHoldRevivesNoKeyThatItLacks` and `TestPivotNamesAnUndeclaredKeyThatMayHaveChangedSinceItsHold` in `internal/exec/engine`, and `TestHotPivot` in `internal/testing/blocksim`.
 
-**Open.** A block that writes gets `TRYAGAIN` if its pivot's replies differ from each trial's. A match with a key of 2 ms and a contended member did in 9 of 29 tries (`TestOpenBugHotPivotWhoseRepliesKeepChangingFindsNoInstant`).
+**Open.** A block whose shares must vote, for a guard, `STRICT`, a script, a pop or a command across slots outside the pivot, gets `TRYAGAIN` beside a hot board if something that it depends on expires within each attempt. So does any such block until the cluster reaches level 6. Holds and trials committed most of these, but showed their scores late ([L34](L34.md)). It needs bad luck in each of eight attempts, so `TestHotPivot` only counts it.

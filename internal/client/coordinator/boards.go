@@ -99,15 +99,14 @@ func (s *share) namedKeys(yield func([]byte) bool) {
 	}
 }
 
-// noteHotBoard takes a vote that is Hot, and returns the board. That is nil if the vote names none of the share's keys.
-func (a *attempt) noteHotBoard(s *share, vote twophase.Answer) (board []byte) {
+// noteHotBoard takes a vote that is Hot, and reports whether that names one of the share's keys.
+func (a *attempt) noteHotBoard(s *share, vote twophase.Answer) bool {
 	keys := slices.Collect(s.namedKeys)
 	if vote.FailedAt < 0 || vote.FailedAt >= len(keys) {
-		return nil
+		return false
 	}
 	a.Boards.note(keys[vote.FailedAt], heatOf(vote.Restores), a.host.Now())
-	a.hotBoards = union(a.hotBoards, keys[vote.FailedAt:][:1])
-	return keys[vote.FailedAt]
+	return true
 }
 
 // keepsPivot precedes the first votes of an attempt that can open. If it returns false, the attempt has begun to look for another pivot.

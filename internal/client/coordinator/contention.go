@@ -39,7 +39,7 @@ const (
 
 // noteContended reports whether the share's slot is a new one among the contended.
 func (a *attempt) noteContended(s *share) bool {
-	if a.sparesPivot && s != a.hold && s.slot == clustermap.SlotOf(a.pivotKey) {
+	if a.sparesPivot && s.slot == clustermap.SlotOf(a.pivotKey) {
 		return false
 	}
 	_, known := a.contended[s.slot]
@@ -57,7 +57,7 @@ func (c *contention) addContended(slot clustermap.Slot, keys ...[]byte) {
 // nextToAwait returns the lowest contended share that needs a vote, if it may wait for that.
 func (a *attempt) nextToAwait() (lowest *share) {
 	for slot := range a.contended {
-		if s := a.lockerOf(slot); s != nil && s.needsVote() && (lowest == nil || slot < lowest.slot) {
+		if s := a.bySlot[slot]; s != nil && s.needsVote() && (lowest == nil || slot < lowest.slot) {
 			lowest = s
 		}
 	}
@@ -133,7 +133,7 @@ func (a *attempt) movePivot(s *share) {
 		a.referTo(s)
 		return
 	}
-	a.pivotKey, a.hasHotPivot, a.tried = s.key, true, nil
+	a.pivotKey, a.hasHotPivot = s.key, true
 	a.retrySparingPivot()
 }
 

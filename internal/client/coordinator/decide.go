@@ -32,7 +32,6 @@ type decision struct {
 }
 
 func (a *attempt) decide() {
-	a.adoptTrial()
 	pivot := a.pivot()
 	step := twophase.Step{Kind: twophase.Decide, Identity: a.identity, Restores: a.restores, Refusal: a.failure}
 	block := idleBlocks.Get().(*command.Block)
@@ -127,8 +126,6 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 	switch message := resp.ErrorMessage(word.Reply); {
 	case hasReceipt && !a.isProgram && a.writes:
 		a.collectEarlier(receipt)
-	case word.Outcome == twophase.LacksKey:
-		a.retryHolding(word.Reply)
 	case hasUnseenCopy && strings.HasPrefix(message, "IDEXPIRED"): // the reply has been forgotten too
 		a.effect = undecided
 		a.answer(Result{Err: command.Error(message)})
@@ -142,12 +139,7 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 		}
 		a.answer(Result{Reply: word.Reply})
 	case word.Outcome == twophase.Mistimed:
-		if a.letsPivotLag() {
-			a.planTrials()
-		}
 		a.retryInTime()
-	case word.Outcome == twophase.Locked && a.hold != nil:
-		a.retryWithoutHold()
 	case word.Outcome == twophase.Locked:
 		a.Boards.forget(a)
 		a.retry(a.pauseUnless(a.meetLockedPivot()))

@@ -16,6 +16,7 @@ import (
 //
 // A key that is taken later, by another round or by the pivot, may have expired meanwhile. That does no harm unless something else
 // in the block expires by then. If so, the next attempt locks all those keys in its first round, where nothing can come between.
+// A pivot that can't be locked must be lucky instead. Open shares have no such trouble, since they run as of the decision (G6).
 
 const (
 	// mostMistimed bounds the attempts that find no instant. It takes more than two only if the pivot can't be locked, or a script's keys change.
@@ -32,11 +33,6 @@ type timing struct {
 	mistimed int
 	// lockedFirst has their keys by slot. It is nil until one is needed.
 	lockedFirst map[clustermap.Slot][][]byte
-	// hotBoards are the pivot's keys that no hold may have. holdsNothing says that a hold has been of no use.
-	hotBoards    [][]byte
-	holdsNothing bool
-	// tried is nil until a decision has found its unheld keys in doubt. It then has the pivot's commands.
-	tried []*command.Command
 }
 
 // An instant is an attempt's search for one.
@@ -45,8 +41,6 @@ type instant struct {
 	time int64
 	// span is that of all the votes that the attempt has acted on.
 	span twophase.Span
-	// hold is nil unless a share keeps the keys of an unlocked pivot from expiring.
-	hold *share
 }
 
 // revote has those shares vote again whose votes do not suit the block's time, and reports whether there are any. If not, it accepts the votes.
@@ -98,12 +92,12 @@ func (a *attempt) peeksAgree() bool {
 	return !slices.ContainsFunc(a.shares, func(s *share) bool { return !s.span.Suits(latest) })
 }
 
-// isMistimed reports whether the votes have no instant in common. If a reply tells the time, or a trial has set it, it must be that very one.
+// isMistimed reports whether the votes have no instant in common. If a reply tells the time, it must be that very one.
 func (a *attempt) isMistimed() bool {
 	if broken.Rule("T14 votes need no instant in common") {
 		return false
 	}
-	return a.span.IsEmpty() || a.span.ShowsClock && a.span.From > a.time && !a.chasesKeys() || a.trace != 0 && a.span.From > a.time
+	return a.span.IsEmpty() || a.span.ShowsClock && a.span.From > a.time && !a.chasesKeys()
 }
 
 // chasesKeys reports whether each attempt needs keys that the last did not, as when a script names one after the time.
@@ -115,9 +109,7 @@ func (a *attempt) timeDecision(step *twophase.Step) {
 	if a.time == 0 {
 		return
 	}
-	if step.Span, step.MayLag = a.span, a.letsPivotLag(); a.matchesTrial() {
-		step.Trace = a.trace
-	}
+	step.Span, step.MayLag = a.span, a.sparesPivot && a.mistimed > 0
 	if a.span.Clock != 0 || step.MayLag {
 		step.Time = a.time
 	}

@@ -48,7 +48,7 @@ func (t *Transaction) canOpen() bool {
 func (t *Transaction) pivotsOnBoard() bool {
 	for i := range t.Commands {
 		cmd := &t.Commands[i]
-		if usesScores := cmd.Spec.Is(command.AddsScores|command.ReturnsPage) || cmd.Spec.Load == command.LoadScore; usesScores && command.SameSlot(cmd.Key, t.pivotKey) {
+		if cmd.UsesScores() && command.SameSlot(cmd.Key, t.pivotKey) {
 			return true
 		}
 	}

@@ -32,8 +32,6 @@ type ballot struct {
 func (a *attempt) advance() {
 	for a.phase == preparing && a.votesDue == 0 {
 		switch {
-		case a.hold != nil && (!a.pivot().isDeferred || len(a.shares) > twophase.MaxSlots): // an attempt has one lock in a slot
-			a.retryWithoutHold()
 		case len(a.shares) > twophase.MaxSlots:
 			a.refuse(errorReply(twophase.ErrTooManySlots))
 		case a.refusal != nil:
@@ -42,8 +40,6 @@ func (a *attempt) advance() {
 		case a.isOpen && !a.settleOpenness():
 			a.abortAlone()
 			a.retry(a.pauseUnless(a.votes))
-		case a.needsTrial():
-			a.tryPivot()
 		case a.revote():
 		case !a.isDealt && a.failure == nil:
 			a.resume()
@@ -89,7 +85,7 @@ func (a *attempt) prepare(s *share, wait bool) {
 
 func (a *attempt) takeVote(s *share, vote twophase.Answer, d Delivery) {
 	newlyContended := vote.Outcome == twophase.Locked && a.noteContended(s)
-	namesBoard := vote.Outcome == twophase.Hot && s != a.hold && a.noteHotBoard(s, vote) != nil
+	namesBoard := vote.Outcome == twophase.Hot && a.noteHotBoard(s, vote)
 	if a.phase != preparing {
 		return
 	}
@@ -99,10 +95,6 @@ func (a *attempt) takeVote(s *share, vote twophase.Answer, d Delivery) {
 	}
 	if s.isUntimed && vote.Span.From != 0 { // the level has risen, and earlier replies may not hold at the block's time
 		vote.Outcome = twophase.Ended
-	}
-	if s == a.hold && isAgainstHold(vote.Outcome, d.Err) {
-		a.meetRefusedHold(vote)
-		return
 	}
 	switch vote.Outcome {
 	case twophase.Agreed, twophase.Failed, twophase.Opened:

@@ -78,7 +78,7 @@ func (a *attempt) followReferral(message string) bool {
 		firstID = a.identity.ID
 	}
 	a.referrals, a.givenID, a.pivotKey = referrals{referredID: firstID, isAstray: !a.hasKeyIn(slot)}, id, key
-	a.hasHotPivot, a.tried = slot != clustermap.SlotOf(a.firstKey), nil
+	a.hasHotPivot = slot != clustermap.SlotOf(a.firstKey)
 	a.retrySparingPivot()
 	return true
 }

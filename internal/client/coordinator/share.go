@@ -46,7 +46,6 @@ type attempt struct {
 
 	ballot
 	instant
-	trial
 	decision
 	collection
 }
@@ -73,7 +72,7 @@ type share struct {
 	era     int64
 	watches []command.Watch
 	calls   []int
-	// held has the keys of a hold, which has no calls.
+	// held has the keys of a probe, which has no calls.
 	held [][]byte
 	// isDeferred marks the pivot's share while that is to run with the decision, and take no lock.
 	isDeferred bool
@@ -146,7 +145,6 @@ func (a *attempt) begin() {
 		a.avoidCrossing()
 		a.isOpen = canOpen && a.pivot().isDeferred && a.pivotsOnBoard()
 	}
-	a.holdPivot()
 	a.advance()
 }
 

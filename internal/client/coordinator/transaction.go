@@ -68,8 +68,6 @@ type Message struct {
 	Key, Payload []byte
 	// Waits says that its node may hold it for a lock. It must hold up no other message meanwhile.
 	Waits bool
-	// IsTrial marks a Decide that decides nothing.
-	IsTrial bool
 
 	share *share
 }
@@ -246,8 +244,6 @@ func (m *Message) Receive(d Delivery) {
 		a.takeCollected(m.share, answer, d)
 	case m.Kind == twophase.Finish:
 		a.takeFinish(m.share, answer)
-	case m.IsTrial:
-		a.takeTrial(answer, d)
 	default:
 		a.takeWord(m, answer, d)
 	}

@@ -1,7 +1,6 @@
 package engine_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func TestVoteSaysWhenItHolds(t *testing.T) {
@@ -156,7 +154,7 @@ func testHeldKeys(t *testing.T, isBusy bool) {
 		{"ZADD {p}board 1 bo", ":1", "ZCARD {p}board", ":2"},
 		{"EVAL redis.call('pexpire',KEYS[1],1)return(redis.call('persist',KEYS[1])) 1 {p}ticket", ":1", "PTTL {p}ticket", ":-1"},
 	} {
-		n := newSteppingNode(t)
+		n := newSteppingNodeAt(t, clustermap.Level5)
 		n.fill("HSET", "{p}online", 2000, func(i int) []string { return []string{playerName(i), "1"} })
 		n.do("HSETEX {p}online PX 2 FIELDS 1 al 1; SET {p}ticket 1 PX 2; ZADD {p}board 1 al")
 		a := n.attempt("match", c.line+"; INCR wallet")
@@ -177,7 +175,7 @@ func testHeldKeys(t *testing.T, isBusy bool) {
 }
 
 func TestHoldRevivesNoKeyThatItLacks(t *testing.T) {
-	n := newSteppingNode(t)
+	n := newSteppingNodeAt(t, clustermap.Level5)
 	for i, line := range []string{"PERSIST {p}ticket", "HPERSIST {p}online FIELDS 1 al"} {
 		n.do("HSET {p}online bo 1; HSETEX {p}online PX 2 FIELDS 1 al 1; SET {p}ticket 1 PX 2")
 		a := n.attempt(fmt.Sprint("match", i), line+"; INCR wallet")
@@ -201,7 +199,7 @@ func (a *attempt) expectToLack(line, key string) {
 
 func TestPivotNamesAnUndeclaredKeyThatMayHaveChangedSinceItsHold(t *testing.T) {
 	const line = "EVAL redis.call('incr','{p}undeclared')return(redis.call('incr','{p}undeclared')) 1 {p}declared"
-	n := newSteppingNode(t)
+	n := newSteppingNodeAt(t, clustermap.Level5)
 	holding := func(name, keys string) *attempt {
 		a := n.attempt(name, line+"; HLEN online")
 		a.hold(keys)
@@ -240,7 +238,7 @@ func TestHotPivotSeesNoWriteFromAfterItsVotesExpired(t *testing.T) {
 		{"EVAL return(redis.call('zincrby',KEYS[1],math.random(),'first')) 1 {p}board", scoring, "committed..."},
 	} {
 		for _, way := range []string{"hold", "trial", "hold and trial"} {
-			n := newSteppingNode(t)
+			n := newSteppingNodeAt(t, clustermap.Level5)
 			n.do("ZADD {p}board 1 first")
 			a, want := n.attempt("match", c.line+"; EXISTS lease"), "mistimed"
 			if strings.Contains(way, "hold") {
@@ -259,20 +257,17 @@ func TestHotPivotSeesNoWriteFromAfterItsVotesExpired(t *testing.T) {
 	}
 }
 
-func TestOpenBugHotBoardLacksABlocksScoreAfterItsVotesExpired(t *testing.T) {
+// A reader in between has seen the board after the lease ended, so a block that had found the lease can no longer go before it.
+func TestHotBoardGetsNoScoreAfterItsVotesExpired(t *testing.T) {
 	const line = "ZADD {p}board 2 second"
 	n := newSteppingNode(t)
 	n.do("ZADD {p}board 1 first")
 	a := n.attempt("match", line+"; EXISTS lease")
 	a.try(line)
 	n.now += 2
-	count := n.do("ZCARD {p}board").Int
-	a.decide(line, "...")
-	var symptom error
-	if n.do("ZCARD {p}board").Int != count {
-		symptom = errors.New("a read from after the lease ended missed the score of a block that had found it")
-	}
-	knownbug.Expect(t, "L34", symptom)
+	n.expect("ZCARD {p}board", ":1")
+	a.decide(line, "mistimed")
+	n.expect("ZCARD {p}board", ":1")
 }
 
 func TestLockedShareDropsAReplyOnlyIfItCommits(t *testing.T) {

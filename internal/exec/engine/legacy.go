@@ -52,6 +52,8 @@ const (
 	sinceRefusedResendsStop = clustermap.Level6
 	// Every prepared share votes, and has its keys to itself.
 	sinceOpenShares = clustermap.Level6
+	// A pivot's write may count as of an instant before its Decide, so a reader in between misses it. See trial.go.
+	sincePivotsWriteOnTime = clustermap.Level6
 	// See stackAtLevel5.
 	sinceOwnTimesInStacks = clustermap.Level6
 )

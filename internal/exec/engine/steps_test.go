@@ -139,7 +139,10 @@ func (n *node) progressOf(line string) (progress call.Progress) {
 // expectSameOnBackup replays the log where nobody waits for a reply, so where no share is tried.
 func (n *node) expectSameOnBackup() {
 	n.t.Helper()
-	backup := newNode(n.t, engine.Options{})
+	backup, settings := newBlankNode(n.t, engine.Options{}), newestSettings
+	n.onCore(func() { settings.Level = n.engine.Store().Partition(testPartition).Settings().Level })
+	backup.apply(call.Entry{Payload: call.SettingsPayload(settings)}, nil)
+	backup.log = nil
 	for _, entry := range n.log {
 		backup.apply(entry, nil)
 	}

@@ -9,7 +9,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// A hot board can't be held at a block's time. So the pivot's share is tried at that time, and the decision commits only if it leaves
+// This file serves the logs, gateways and clients of release 0.4, which let a block act before its Decide if its votes kept expiring.
+// They hold the pivot's other keys with a share that only reads. A hot board can't be held. So the pivot's share is tried at that time, and the decision commits only if it leaves
 // the same trace: a hash of all replies, those within scripts too, and of the keys whose state a reply may not show.
 
 // tryPivot applies a trial.
@@ -65,5 +66,8 @@ func (x *execution) dispatchTraced(cmd *command.Command) {
 
 // pivotActsAsAtItsTime reports whether a share that has just run would have done the same at its block's time.
 func (x *execution) pivotActsAsAtItsTime() bool {
+	if x.scope.Level() >= sincePivotsWriteOnTime && x.call.HasEffect() {
+		return false
+	}
 	return x.trace != 0 && x.trace == x.call.Step.Trace || x.holdOfPivot() != nil && !x.tx.Deadlines().OutrunsHold
 }

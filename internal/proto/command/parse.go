@@ -111,6 +111,11 @@ func (c *Command) Changes() bool { return c.Spec.Is(Write) && !c.OnlyReads() }
 // OnlyReads reports whether the command is a write that names no destination, such as SORT without STORE.
 func (c *Command) OnlyReads() bool { return c.Spec.Is(WritesIfStoring) && c.KeyCount() == 1 }
 
+// UsesScores reports whether the command updates scores, or reads a score, a rank or a page of a board.
+func (c *Command) UsesScores() bool {
+	return c.Spec.Is(AddsScores|ReturnsPage) || c.Spec.Load == LoadScore
+}
+
 // MaySetExpiry reports whether the command may give a key an expiry.
 func (c *Command) MaySetExpiry() bool {
 	return c.Spec.Is(SetsExpiry) || c.Spec.Is(OptionsSetExpiry) && len(c.Args) > -c.Spec.Arity

@@ -33,7 +33,7 @@ const (
 	// Mistimed is Aborted for a Decide whose share has no instant in common with its Span.
 	Mistimed
 	// LacksKey is the vote of a timed Prepare whose script has come to a key that the share does not name. The reply is that key.
-	// It is also Aborted for a Decide that needs a key which its hold lacks.
+	// It is also Aborted for a Decide of release 0.4 that needs a key which its hold lacks.
 	LacksKey
 	// Tried answers a trial. The reply is its trace, as a varint, and then that of the share. The Span starts at its time.
 	Tried

@@ -41,8 +41,6 @@
 //   - T13: It is answered only if, after that read, their keys prove unlocked and unchanged (client/coordinator/peek.go).
 //   - T14: A block acts at one instant. Its shares read one time, and it gets an outcome only if nothing that they found or set
 //     expires before the last of them has taken its keys (span.go, client/coordinator/instant.go, exec/engine/instant.go).
-//     A pivot that can't be locked may have all its keys but a hot board held at that instant (client/coordinator/hold.go).
-//     If the others have changed since, it must do what a trial did then (client/coordinator/trial.go, exec/engine/trial.go).
 //   - T15: A block that may be retried takes another pivot only once its first key's slot has stored that choice, as the reply
 //     under its request ID (client/coordinator/referral.go).
 //

@@ -73,10 +73,9 @@ type Step struct {
 	Time int64
 	// Span is, in a Decide, that of all the votes. The pivot's share must have an instant in common with it.
 	Span Span
-	// MayLag says that the pivot's keys can't be locked. The instant may then precede the Decide, if it is sure to find them as they were then.
-	// If the attempt holds some of them with a share that only reads, the Decide uses those as they were at its Time.
+	// MayLag says that the pivot's keys can't be locked. A time that a reply tells may then precede the block's instant.
 	MayLag bool
-	// IsTrial has such a Decide run its share and take it back, and decide nothing.
+	// IsTrial has such a Decide run its share and take it back, and decide nothing. Only release 0.4 sends it, or a Trace (exec/engine/trial.go).
 	IsTrial bool
 	// Trace is that of the attempt's trial, or zero.
 	Trace uint64

@@ -86,6 +86,8 @@ type operation struct {
 	twin *operation
 	// isInOneSlot has it go straight to its primary, as one command does.
 	isInOneSlot bool
+	// mayFindNoInstant says that its shares vote beside a hot board, and findsNoInstant that it has been refused for that.
+	mayFindNoInstant, findsNoInstant bool
 	// keepsOrder says that it gets no twin.
 	keepsOrder bool
 	// peeksFor is set, and nothing else, if this stands for the read at the pivot of a block that takes no locks.
@@ -204,6 +206,7 @@ func (w *world) try(op *operation, done func(reply []byte)) {
 	wasSettled := len(op.runs) > 0
 	finish := func(reply []byte) {
 		if reply == nil || command.RefusalIn(reply) != command.NotRefused {
+			op.findsNoInstant = op.mayFindNoInstant && strings.Contains(string(reply), "kept expiring")
 			done(nil)
 			return
 		}
@@ -211,7 +214,12 @@ func (w *world) try(op *operation, done func(reply []byte)) {
 		done(reply)
 	}
 	if len(op.commands) > 1 && !op.isInOneSlot {
-		w.coordinate(op, func(result coordinator.Result) { finish(result.Reply) })
+		w.coordinate(op, func(result coordinator.Result) {
+			if result.Err != nil && !result.InDoubt && command.Error(result.Err.Error()).Refusal() != command.NotRefused {
+				result.Reply = resp.AppendError(nil, result.Err.Error())
+			}
+			finish(result.Reply)
+		})
 		return
 	}
 	var block command.Block
@@ -234,6 +242,9 @@ func (w *world) perform(op *operation, done func()) {
 	calm := w.now > max(w.calmAt, w.faultsEnd)
 	w.try(op, func(reply []byte) {
 		switch isFresh := w.now-op.began < idRetention-time.Second; {
+		case op.findsNoInstant:
+			w.counts["blocks that find no instant"]++
+			done()
 		case reply == nil && calm && isFresh:
 			w.fail("no progress", "%v has failed without a fault", op)
 		case reply == nil && mayRetry && !calm:

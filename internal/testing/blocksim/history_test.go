@@ -70,8 +70,8 @@ func (h *history) observe(r *request, reply []byte) {
 	}
 	answer, transactions := answerIn(reply), h.deciding[string(r.Payload)]
 	h.counts["decisions "+answer.Outcome.String()]++
-	if answer.Outcome == twophase.LacksKey || r.Step.IsTrial { // its reply is no client's
-		return
+	if s := r.Step; answer.Outcome == twophase.Committed && !r.Repeats && r.HasEffect() && !s.Span.Lasts(h.timeOf(s.Slot)) {
+		h.fail("late", "attempt %s writes in its pivot when something that it found has expired", s.Attempt)
 	}
 	if answer.Outcome == twophase.Ordered {
 		h.observeOrdered(r, h.gateways[transactions[0]], answer)

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"testing"
 
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -44,7 +45,7 @@ func (w *world) drawBesideHotBoard() *operation {
 		lines = append(lines, w.fill(form))
 	}
 	op := w.newOperation(pick(w, nil, w.newID()), lines...)
-	op.keepsOrder = true
+	op.keepsOrder, op.mayFindNoInstant = true, slices.ContainsFunc(op.commands, func(cmd command.Command) bool { return cmd.SpansSlots() })
 	return op
 }
 
