@@ -113,7 +113,7 @@ func (c *Command) OnlyReads() bool { return c.Spec.Is(WritesIfStoring) && c.KeyC
 
 // UsesScores reports whether the command updates scores, or reads a score, a rank or a page of a board.
 func (c *Command) UsesScores() bool {
-	return c.Spec.Is(AddsScores|ReturnsPage) || c.Spec.Load == LoadScore
+	return c.Spec.Is(AddsScores | ReadsScores | ReturnsPage)
 }
 
 // MaySetExpiry reports whether the command may give a key an expiry.

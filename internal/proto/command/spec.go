@@ -54,6 +54,8 @@ const (
 	AddsScores
 	// IncrementsScore marks one of those that adds an amount to one score, and removes nothing.
 	IncrementsScore
+	// ReadsScores marks a read of some members' scores or ranks, or of how many a sorted set has.
+	ReadsScores
 	// StreamsResult marks a write whose keys' sizes tell how large a result it will store, and whether it will stream that and load nothing.
 	StreamsResult
 	// ReplacesFirstKey marks a write that stores its result there, and never looks at the elements that were.
