@@ -100,7 +100,7 @@ func (e *Engine) bundleLength(p *values.Partition, entries []call.Committed) int
 
 // isShort reports whether a call is an ordinary one that is likely to end at once.
 func isShort(c *call.Call) bool {
-	return decodesQuickly(c) && c.Step == nil && c.PopName == nil && len(c.Commands) > 0 && len(c.Streaming) == 0
+	return decodesQuickly(c) && c.Step == nil && c.PopName == nil && c.PassesAfter == 0 && len(c.Commands) > 0 && len(c.Streaming) == 0
 }
 
 // keepsToKey reports whether a call reaches nothing but one key.

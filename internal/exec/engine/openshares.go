@@ -125,7 +125,7 @@ func (x *execution) repeatOpenShare() error {
 	if x.reply == nil {
 		return nil
 	}
-	outcome, stored, err := x.partition.RequestIDs().Lookup(x.requestOfShare(x.call.Step.Keep), x.entry.Time, x.retention)
+	outcome, stored, err := x.partition.RequestIDs().Lookup(new(x.requestOfShare(x.call.Step.Keep)), x.entry.Time, x.retention)
 	if err != nil || outcome != idtable.Stored {
 		return err
 	}

@@ -21,7 +21,7 @@ import (
 func MayOpen(cmd *command.Command) bool {
 	dropsReply := cmd.Spec.Is(command.OnlyDeletes) && !cmd.Spec.Is(command.DeletesKeys)
 	return cmd.HasKey && !cmd.Strict && !cmd.HasVersion && !cmd.Takes() && !cmd.MayStream() && !dropsReply &&
-		!cmd.Spec.Is(command.RunsScript|command.FollowsPatterns|command.Blocks|command.ChangesShelf)
+		!cmd.Spec.Is(command.RunsScript|command.FollowsPatterns|command.Blocks|command.ChangesShelf|command.FeedsCopies)
 }
 
 // A group names those who may hold a key together: the open shares of one pivot (G1).
