@@ -50,7 +50,7 @@ That covered over 500,000 jobs, through kills, stops, moves, outages, frozen gat
 | --- | --- |
 | A gateway panicked when it answered one call twice, twice in about 70 kills of a primary | d69dc9a3 removes a data race that is the likely cause. None in 121 more kills |
 | A frozen gateway answered pipelined pops with `UNKNOWN` after a new primary had run them | [Fixed](bugs/Q2.md) |
-| A gateway that is cut off does the same | [Open](bugs/pipelined-pops-cut-off.md) |
+| A gateway that is cut off does the same | [Fixed](bugs/pipelined-pops-cut-off.md) |
 | A block with a short `KEEP` ran twice, though it was sent once | [Fixed](bugs/short-keep.md) |
 | One idle worker made a partition refuse over half of the pipelined scripts that named its key | [Fixed](waiter-order.md), by letting other clients' scripts pass a waiter |
 | redis-py's reads at replicas raised `IndexError` after a node had been down | [Fixed](bugs/uneven-replica-lists.md) |

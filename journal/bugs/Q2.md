@@ -54,4 +54,4 @@ A successor then runs only the pops whose owner has sent that message. That is t
 **Both parts are open again.** Only the second has a test.
 
 **A frozen gateway's pipelines.** A tester froze a gateway for 5 s while its primary was killed. The next primary ran the pops that had been released. On waking, the gateway found its link dead and its time over, and answered `UNKNOWN` to pipelines whose clients still waited.
-Up to 43 jobs were lost in a freeze, and up to 5 with release 0.4.0. A pop in doubt now gets its time anew after a freeze, and fetches its stored reply (`TestPopIsAskedForAgainAfterItsGatewayWasFrozen`). Eight such freezes then lost none.
+Up to 43 jobs were lost in a freeze, and up to 5 with release 0.4.0. A pop in doubt then got its time anew after a freeze, and eight such freezes lost none. [One rule](pipelined-pops-cut-off.md) has since replaced that detection.

@@ -65,7 +65,6 @@ type Client struct {
 	troubledUntil instant     // an outage counts as recent until then
 	reviewer      *time.Timer // runs while there are queues
 	reviewDue     instant
-	thawedAt      instant     // see lastThaw
 	starvedUntil  instant     // the last review that came late
 	finished      requestList // requests whose callbacks unlock must run
 	gathered      int         // bytes of long replies that no caller has yet

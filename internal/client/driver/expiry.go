@@ -104,9 +104,8 @@ func (q *partitionQueue) isAwaited(r *request, now instant) bool {
 	switch {
 	case r.state == inFlight && (q.conn.arriving == r || r.attempt.gathering != nil):
 		return true
-	case r.mayHoldOnlyCopy() && now-max(r.submitted, q.client.lastThaw(now)) <= q.client.options.Timeout:
+	case r.mayHoldOnlyCopy() && now-r.submitted <= q.client.options.Timeout:
 		// Although it has expired: UNKNOWN would lose the data for every client, and waiting only for one that hangs up.
-		// A freeze gives it its time anew, since its primary may have run it meanwhile, and it can then no longer be withdrawn.
 		return true
 	case !q.mayOutlastTimeout(r, now):
 		return r.mayBeRepeatedBlindly() && r.state == inFlight && r.lengthy && !r.attempt.late && (r.attempt.cancelledAt == 0 || q.awaitsWord(r, now))

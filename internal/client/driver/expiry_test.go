@@ -16,11 +16,6 @@ import (
 func age(c *Client, by time.Duration) {
 	c.mu.Lock()
 	defer c.unlock()
-	ageLocked(c, by)
-}
-
-func ageLocked(c *Client, by time.Duration) {
-	c.thawedAt -= by // so that a stall of the test's own process gives no pop its time anew
 	for _, q := range c.queues {
 		for r := range q.requests.all {
 			if r.submitted -= by; r.graceEnds != 0 {

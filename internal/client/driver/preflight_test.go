@@ -3,9 +3,12 @@ package driver
 import (
 	"context"
 	"errors"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -94,22 +97,39 @@ func TestExpiredPopThatMayHaveRunIsDelivered(t *testing.T) {
 	}
 }
 
-func TestPopIsAskedForAgainAfterItsGatewayWasFrozen(t *testing.T) {
-	f := newFakeCluster(t)
-	c := f.client(Options{QuietAfter: time.Hour})
-	stream := c.Stream().InTurn(firstTurn())
-	popped := send(t, stream, "LPOP", "k")
-	pop := f.nodes[0].expect("LPOP k")
-	expireUnheard(c, stream, pop)
-	c.mu.Lock()
-	c.reviewDue = now() - 2*patience
-	ageLocked(c, 2*patience)
-	c.review()
-	c.unlock()
-	f.nodes[0].muted.Delete(pop.socket)
-	pop.reply("-UNKNOWN")
-	pop.node.expect("LPOP k").reply("+job")
-	popped.wantReply(t, "+job")
+// The pop's pipeline has taken something, and its gateway hears nothing for twice its time, as when it is frozen or cut off.
+func TestPopEndsInDoubtOnlyIfItCanBeWithdrawn(t *testing.T) {
+	for name, scene := range map[string]struct{ isProvisional, isAccepted bool }{
+		"accepted": {true, true}, "never offered": {true, false}, "final": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFakeCluster(t)
+			c := f.client(Options{QuietAfter: time.Hour})
+			owner := &ProvisionalPop{Provisional: scene.isProvisional, Impatient: new(atomic.Bool)}
+			owner.Impatient.Store(true)
+			stream := c.Stream().InTurn(firstTurn())
+			popped := send(t, stream.ForPop(owner), "LPOP", "k")
+			pop := f.nodes[0].expect("LPOP k")
+			if scene.isAccepted {
+				pop.reply(strings.TrimSuffix(turns.Offer, "\r\n"))
+				receive(t, f.probes).reply("+OK")
+			}
+			expireUnheard(c, stream, pop)
+			age(c, 2*patience)
+			if scene.isProvisional && !scene.isAccepted {
+				_ = popped.wantError(t, "UNKNOWN")
+				return
+			}
+			if len(popped) > 0 {
+				t.Fatalf("the pop was given up: %v", (<-popped).Err)
+			}
+			pop.hangUp()
+			again := f.nextAtBackup()
+			again.reply("-CLUSTERDOWN")
+			again.node.expect("LPOP k").reply("+job")
+			popped.wantReply(t, "+job")
+		})
+	}
 }
 
 func TestExpiredPopEndsIfItIsRefusedOrOutOfTime(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 type ProvisionalPop struct {
 	// Provisional says that the gateway will call [Client.Conclude].
 	Provisional bool
-	// Impatient is set once that client can't be kept waiting. Until then, a write in doubt is asked for beyond its timeout.
+	// Impatient is set once that client can't be kept waiting. Until then, a provisional pop in doubt is asked for beyond its timeout.
 	Impatient *atomic.Bool
 
 	// Deliver, if set, is handed the early reply of a blocking pop before Block returns it. The next pop of the stack
@@ -55,13 +55,15 @@ func (t *ProvisionalPop) noteEarly(pop earlyPop) bool {
 
 func (t *ProvisionalPop) isProvisional() bool { return t != nil && t.Provisional }
 
-func (t *ProvisionalPop) isPatient() bool { return t != nil && !t.Impatient.Load() }
+// isPatient reports whether the pop is asked for beyond its timeout. A final one is, since UNKNOWN could not withdraw it.
+func (t *ProvisionalPop) isPatient() bool { return t != nil && (!t.Provisional || !t.Impatient.Load()) }
 
-// accept answers a node's offer of a pop's reply, unless that request has been given up.
+// accept answers a node's offer of a pop's reply, unless that request has been given up. From then on a primary that hears
+// no verdict may run the pop, so it can't be given up: however long this process is frozen or cut off, it fetches the reply.
 func (c *conn) accept(tag int) {
-	word := "ACCEPT"
-	if c.owed.at(tag).request == nil {
-		word = "CANCEL"
+	word := "CANCEL"
+	if r := c.owed.at(tag).request; r != nil {
+		word, r.replyOffered = "ACCEPT", true
 	}
 	c.ask(resp.AppendCommand(nil, "TALLOW", word, strconv.Itoa(tag)), ignoreReply)
 }

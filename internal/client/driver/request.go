@@ -188,7 +188,7 @@ type deadline struct {
 	graceEnds instant
 	// expired says that a gateway has ended its time early.
 	expired bool
-	// replyOffered says that it has run, and that a node has offered its long reply.
+	// replyOffered says that it has a reply, which the client has agreed to take: a long one, or that of a provisional pop.
 	replyOffered bool
 	// urgent says that its node must not hold it back for want of memory (urge.go).
 	urgent bool

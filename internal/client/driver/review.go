@@ -49,7 +49,6 @@ func (c *Client) review() {
 	if late >= defaultQuietAfter {
 		c.starvedUntil = now
 	}
-	c.thawedAt = c.lastThaw(now)
 	for _, q := range c.queues {
 		q.expire(now)
 	}
@@ -243,13 +242,4 @@ func (c *Client) askBackup(partition int, quiet, backup string, unanswered func(
 			c.followRoutes(now())
 		}
 	})
-}
-
-// lastThaw returns when this process last woke from a freeze. That shows as a review that is late by
-// a quarter of a request's time, and by a second at least. It may not have run yet.
-func (c *Client) lastThaw(now instant) instant {
-	if now-c.reviewDue >= max(c.options.Timeout/4, time.Second) {
-		return now
-	}
-	return c.thawedAt
 }
