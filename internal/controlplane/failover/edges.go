@@ -134,7 +134,7 @@ func (p *edgePlan) closeFailed() {
 		return edge.Stage == clustermap.EdgeClosing && primary.have >= edge.Since
 	})
 	for i, edge := range p.edges {
-		if !canBeEdge(p.state.Map.Node(edge.Node)) {
+		if !canBeEdge(p.state.Map.Node(edge.Node)) || !isOpen(edge) && edge.Node == p.partition.Primary().Node {
 			p.edges[i].Stage = clustermap.EdgeClosing
 		} else if isOpen(edge) && p.isLame(edge) {
 			p.edges[i].Stage = clustermap.EdgePreparing
@@ -195,7 +195,7 @@ func (p *edgePlan) openReady() {
 	for i, edge := range p.edges {
 		old, _ := p.hot.Edge(edge.Node)
 		switch report := p.reportOf(edge); {
-		case edge.Stage != clustermap.EdgePreparing || isOpen(old) || p.isLame(edge) || p.isMakeshift(edge):
+		case edge.Stage != clustermap.EdgePreparing || isOpen(old) || p.isLame(edge):
 		case report == nil, report.Filling && needsCopies && p.timeInStage(edge) < longestFill:
 			return
 		default:

@@ -68,6 +68,11 @@ func digestMap(m *clustermap.Map) uint64 {
 			digest = mix(digest, uint64(replica.Node), uint64(replica.Since))
 		}
 	}
+	for _, hot := range m.Hot {
+		for _, edge := range hot.Edges {
+			digest = mix(digest, uint64(edge.Node), uint64(edge.Since), uint64(edge.Source))
+		}
+	}
 	return digest
 }
 

@@ -277,6 +277,7 @@ func (n *node) Report(report *control.Report) {
 		n.tracef("%v reports answers %v, set changes %v, resignations %v", n.self, report.Answers, report.SetChanges, report.Resignations)
 		n.provoke(n.instance)
 	}
+	n.reportEdges(report)
 	n.lastReport = n.attachment.Report(report)
 	n.tell(n.attachment.Leader, n.lastReport)
 }

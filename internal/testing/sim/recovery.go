@@ -52,7 +52,7 @@ func (w *world) requireRecovery() {
 	}
 	w.await(w.wrongAboutTime)
 	w.requireService()
-	w.await(func() string { return firstOf(w.unsettled, w.diverged, w.unanswered, w.untrimmable) })
+	w.await(func() string { return firstOf(w.unsettled, w.diverged, w.unanswered, w.untrimmable, w.lacksEdges) })
 	switch {
 	case w.plan.repairsSoon() && w.chance(0.6):
 		w.age()

@@ -90,6 +90,10 @@ func newWorld(seed uint64, coverage Coverage, trace io.Writer) *world {
 	w.random = rand.New(rand.NewPCG(seed, mix(seed, 1)))
 	w.plan = drawPlan(w.random)
 	w.maps = &mapHistory{world: w, digests: map[clustermap.Stamp]uint64{}, latest: &clustermap.Map{}}
+	if seed >= FirstEdgeSeed {
+		w.plan.allowEdges()
+		return w
+	}
 	if seed >= FirstRuinSeed {
 		w.plan.allowRuin()
 		return w
