@@ -96,9 +96,10 @@ func (n *Node) governMemory(ctx context.Context) {
 		var percent int
 		n.OnCore(func() {
 			cache := n.store.Stats()
-			percent = gcPercent(live, cache.SortedSetBytes)
+			percent = gcPercent(live, cache.SortedSetBytes+n.edge.copyBytes.Load())
+			n.edge.noteSortedSets(cache.SortedSetBytes)
 			// The cache gives way at once, and takes room back slowly in case the burst returns.
-			others = max(live-cache.RecordBytes-cache.SortedSetBytes, others*7/8)
+			others = max(live-cache.RecordBytes-cache.SortedSetBytes, n.edge.copyBytes.Load(), others*7/8)
 			n.store.LimitCache(n.heapLimit() - garbageRoom(n.heapLimit()) - others)
 		})
 		if percent != seenPercent { // this stops the world too

@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/gateway"
+	"lanternfall.example/tallow/internal/front/keeper"
 	"lanternfall.example/tallow/internal/front/server"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
@@ -27,6 +29,9 @@ type edge struct {
 	hasMap  chan struct{}
 	// inUse says that the gateway has routes, and is told of each map.
 	inUse atomic.Bool
+	// room is the memory that the node's own data leaves for copies, which take copyBytes. It has none while it has no duty.
+	room, copyBytes atomic.Int64
+	hasDuty         atomic.Bool
 	// duties belongs to review.
 	duties map[clustermap.Slot]*edgeDuty
 }
@@ -42,10 +47,29 @@ type edgeDuty struct {
 }
 
 func (n *Node) newEdge() (*edge, error) {
-	g, err := gateway.NewEdge(gateway.EdgeConfig{Server: n.server.Server, Scripts: &n.librarian.Library, Address: n.config.ClientAddr, Dial: n.dialAsEdge})
-	e := &edge{node: n, gateway: g, hasMap: make(chan struct{}, 1), duties: map[clustermap.Slot]*edgeDuty{}}
+	e := &edge{node: n, hasMap: make(chan struct{}, 1), duties: map[clustermap.Slot]*edgeDuty{}}
 	e.reports.Store(new([]control.EdgeReport))
+	e.noteSortedSets(0)
+	var err error
+	e.gateway, err = gateway.NewEdge(gateway.EdgeConfig{
+		Server: n.server.Server, Scripts: &n.librarian.Library, Address: n.config.ClientAddr, Dial: n.dialAsEdge,
+		CopyRoom: e.copyRoom, CopyBytes: &e.copyBytes, Logger: n.logger,
+	})
 	return e, err
+}
+
+// noteSortedSets is told what the node's own take. Those come before any copy, and so does a share for its other data and its clients.
+func (e *edge) noteSortedSets(bytes int64) {
+	const othersShare = 10
+	limit := e.node.heapLimit()
+	e.room.Store(max(limit-garbageRoom(limit)-bytes-e.node.budget.total/othersShare, 0))
+}
+
+func (e *edge) copyRoom() int64 {
+	if !e.hasDuty.Load() {
+		return 0
+	}
+	return e.room.Load()
 }
 
 // OpenEdge implements server.Backend.
@@ -92,13 +116,13 @@ func (e *edge) run(ctx context.Context) {
 // review follows the map, and finds out what the node has to report.
 func (e *edge) review(ctx context.Context) {
 	layout, duties := e.node.Map(), map[clustermap.Slot]*edgeDuty{}
+	copies := e.keepCopies(layout)
 	var reports []control.EdgeReport
 	var cutOff []clustermap.Slot
 	for _, hot := range layout.Hot {
 		if _, isListed := hot.Edge(e.node.self.Node); !isListed {
 			continue
 		}
-		e.use()
 		duty := e.duties[hot.Slot]
 		if duty == nil {
 			duty = new(edgeDuty)
@@ -114,12 +138,46 @@ func (e *edge) review(ctx context.Context) {
 			cutOff = append(cutOff, hot.Slot)
 		}
 		if duty.hasReached || duty.isCutOff {
-			reports = append(reports, control.EdgeReport{Slot: hot.Slot, AsOf: layout.Version, CutOff: duty.isCutOff})
+			reports = append(reports, describeEdge(hot, layout.Version, duty.isCutOff, copies))
 		}
 	}
 	e.duties = duties
 	e.node.server.NoteCutOff(cutOff)
 	e.reports.Store(&reports)
+}
+
+// keepCopies has the gateway keep those that the map asks of it, and returns their states.
+func (e *edge) keepCopies(layout *clustermap.Map) map[string]keeper.Status {
+	sources, hasDuty := map[string]string{}, false
+	for _, hot := range layout.Hot {
+		own, isListed := hot.Edge(e.node.self.Node)
+		if !isListed {
+			continue
+		}
+		e.use()
+		hasDuty = true
+		for _, key := range hot.Keys {
+			if sources[string(key)] = ""; own.Source != 0 {
+				sources[string(key)] = layout.Node(own.Source).ClientAddr
+			}
+		}
+	}
+	e.hasDuty.Store(hasDuty)
+	return e.gateway.Keep(sources)
+}
+
+func describeEdge(hot *clustermap.HotSlot, asOf clustermap.Version, isCutOff bool, copies map[string]keeper.Status) control.EdgeReport {
+	report := control.EdgeReport{Slot: hot.Slot, AsOf: asOf, CutOff: isCutOff}
+	for _, key := range hot.Keys {
+		switch status := copies[string(key)]; {
+		case status.Ready, errors.Is(status.Obstacle, keeper.ErrNoSortedSet):
+		case status.Obstacle != nil:
+			report.NoCopy = status.Obstacle.Error()
+		default:
+			report.Filling = true
+		}
+	}
+	return report
 }
 
 // watch keeps one probe under way. A failover is no fault of the edge's, so its time does not count.

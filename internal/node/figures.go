@@ -27,6 +27,7 @@ func (n *Node) Figures() server.Figures {
 		}
 		info.Extra = append(info.Extra, server.Figure{Name: f.name, Value: f.value})
 	}
+	info.Copies = n.edge.gateway.Info()
 	return info
 }
 

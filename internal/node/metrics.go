@@ -33,6 +33,9 @@ func (n *Node) newCollector() monitor.Collector {
 		m.Add("stalled_seconds", "How long the node has been too busy to update these figures.", age.Truncate(time.Second).Seconds())
 		m.Add("slow_calls_total", "Calls that have entered the slow log.", float64(n.slowLog.Total()))
 		n.addClientMetrics(m)
+		for _, count := range n.edge.gateway.Counts() {
+			m.Add("edge_"+count.Name, count.Help, float64(count.Value))
+		}
 		if busiest := n.busiest.Load(); busiest != nil {
 			for _, p := range *busiest {
 				m.Add("hot_partition_requests_per_second", "Load of the busiest partitions led here.", float64(p.OpsPerSecond), "partition", strconv.Itoa(int(p.Partition)))

@@ -50,6 +50,7 @@ type Client struct {
 	bulkConns     map[string]*conn             // likewise
 	edgeConns     map[string]*conn             // likewise
 	edges         edgeRoutes
+	gaps          map[string]time.Duration     // see SpaceBatches
 	forgettable   map[clustermap.Slot][][]byte // the finished attempts of blocks across slots, by pivot
 	parkLinks     map[string]*duplex.Link      // by address
 	waitSites     map[int]*waitSite            // by partition

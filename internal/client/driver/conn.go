@@ -40,6 +40,7 @@ type conn struct {
 	window           window
 	delay            linkDelay
 	unsent           unsent
+	spacer           spacer
 	heard            instant  // when bytes last arrived, or replies began to be owed
 	answeredAt       instant  // when bytes last arrived
 	expiringSince    instant  // since when the node has left every TALLOW EXPIRE unanswered, or zero
@@ -176,7 +177,7 @@ func (c *conn) put(wire []byte, now instant) {
 	}
 	c.out.bytes = append(c.out.bytes, wire...)
 	c.chargeUnsent()
-	if !c.writing {
+	if !c.writing && c.mayWrite(now) {
 		c.writing = true
 		c.startWriting()
 	}
@@ -228,7 +229,7 @@ func (c *conn) writeLoop() {
 func (c *conn) nextBatch() *buffer {
 	c.client.mu.Lock()
 	defer c.client.unlock()
-	if c.failed || c.out == nil {
+	if c.failed || c.out == nil || c.holdsBatch() {
 		c.writing, c.unsent.batchBytes = false, 0
 		c.chargeUnsent()
 		return nil

@@ -16,10 +16,8 @@ import (
 const (
 	// These leave room for a peak of twice as much. More than mostUsefulCores add no requests for one slot.
 	opsPerCore, mostUsefulCores = 15_000, 8
-	// A small machine is comfortable with packetsOfMachine, and a larger one with as many for each coresOfMachine.
-	packetsOfMachine, coresOfMachine = 45_000, 4
-	// A request and its reply take packetsOfExchange. A slot with fewer than leastExchanges is not what fills a machine.
-	packetsOfExchange, leastExchanges = 2.2, 10_000
+	// A slot with fewer than leastExchanges is not what fills a machine.
+	leastExchanges = 10_000
 	// Fewer than leastEdges would take no more clients than the primary and its backups can, and would add a hop.
 	leastEdges = 3
 	// leastIdle is the cores that a node must have to spare.
@@ -28,10 +26,6 @@ const (
 
 func comfortableOps(node *clustermap.Node) int64 {
 	return opsPerCore * int64(min(max(node.Cores, 1), mostUsefulCores))
-}
-
-func comfortablePackets(node *clustermap.Node) int64 {
-	return packetsOfMachine * int64(max(node.Cores/coresOfMachine, 1))
 }
 
 // slotLoads adds up what the nodes have reported.
@@ -44,9 +38,10 @@ func (d *Director) slotLoads() map[clustermap.Slot]control.SlotUsage {
 		for _, usage := range w.usage.Slots {
 			sum := loads[usage.Slot]
 			sum.Reads, sum.Exchanges = sum.Reads+usage.Reads, sum.Exchanges+usage.Exchanges
-			if sum.OpsPerSecond += usage.OpsPerSecond; sum.Key == nil {
+			if usage.OpsPerSecond > sum.OpsPerSecond {
 				sum.Key = usage.Key
 			}
+			sum.OpsPerSecond += usage.OpsPerSecond
 			loads[usage.Slot] = sum
 		}
 	}
@@ -89,7 +84,7 @@ func (p *edgePlan) callsForEdges(load control.SlotUsage) bool {
 	if p.hot.Wanted > 0 { // half will do, so that edges don't come and go. They have relieved the machine, so that says nothing
 		return spared > comfortableOps(primary)/2 || load.Exchanges > leastExchanges/2
 	}
-	return spared > comfortableOps(primary) || load.Exchanges > leastExchanges && usage != nil && usage.Packets > comfortablePackets(primary)
+	return spared > comfortableOps(primary) || load.Exchanges > leastExchanges && usage != nil && usage.Packets > clustermap.ComfortablePackets(primary.Cores)
 }
 
 // edgesFor returns how many edges some load calls for, with one to spare, as far as the cluster has machines for them.
@@ -106,7 +101,7 @@ func (p *edgePlan) edgesFor(load control.SlotUsage) int {
 	machines, need := map[string]bool{}, 0.0
 	for _, node := range nodes { // clients are spread evenly, so the weakest sets the number
 		machines[node.Machine] = true
-		need = max(need, float64(load.OpsPerSecond)/float64(comfortableOps(node)), float64(load.Exchanges)*packetsOfExchange/float64(comfortablePackets(node)))
+		need = max(need, float64(load.OpsPerSecond)/float64(comfortableOps(node)), float64(load.Exchanges)*clustermap.PacketsOfExchange/float64(clustermap.ComfortablePackets(node.Cores)))
 	}
 	if len(machines) < leastEdges {
 		return min(len(machines), p.hot.Wanted)

@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/admin"
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -30,11 +31,11 @@ type handler struct {
 func (g *gateway) newHandler(c *conn.Conn) conn.Handler {
 	c.ServeAsOneServer()
 	c.Session().Transaction.AllowAcrossSlots()
-	return g.openHandler(c)
+	return g.openHandler(c, c.Loop())
 }
 
-func (g *gateway) openHandler(c *conn.Conn) *handler {
-	h := &handler{gateway: g, conn: c, shard: g.shardOf(c.Loop())}
+func (g *gateway) openHandler(c *conn.Conn, loop transport.Loop) *handler {
+	h := &handler{gateway: g, conn: c, shard: g.shardOf(loop)}
 	h.copies.handler = h
 	return h
 }

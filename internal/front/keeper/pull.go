@@ -144,7 +144,8 @@ func (p *puller) complain(source string, err error) {
 	}
 }
 
-var errNoSortedSet = errors.New("the key holds another type of value")
+// ErrNoSortedSet is the obstacle to a copy of any other key.
+var ErrNoSortedSet = errors.New("the key holds another type of value")
 
 // receive and fail are for the holder of the mutex.
 func (p *puller) receive(ticket copies.Ticket, pull *changes.Pull) {
@@ -162,7 +163,7 @@ func (p *puller) receive(ticket copies.Ticket, pull *changes.Pull) {
 	}))
 	if isSound := p.follower.IsSound(); !isSound {
 		p.isFollowing.Store(false)
-		p.obstacle = errNoSortedSet
+		p.obstacle = ErrNoSortedSet
 	} else if !p.isFollowing.Swap(true) {
 		p.obstacle = nil
 	}

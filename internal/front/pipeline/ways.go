@@ -18,7 +18,7 @@ const mostWritesAhead = 4
 // TakeWay has the latest command, which is a read of some partition, go some way. It reports false if the read must go to its partition.
 // That is so where it would make a pipeline change ways again and again, since each change takes a round trip.
 func (p *Pipeline) TakeWay(c *Command, partition clustermap.PartitionID, way Way) bool {
-	if p.mode != Ordered && c.Since != c.Number { // only its partition knows whether what it follows has been refused
+	if p.mode != Ordered && c.Since != c.Number && !p.continuesRun(c, way) { // only its partition knows whether what it follows has been refused
 		return false
 	}
 	writes := 0
@@ -41,6 +41,12 @@ func (p *Pipeline) TakeWay(c *Command, partition clustermap.PartitionID, way Way
 	}
 	c.way, c.classes = way, c.classes|anyAside
 	return true
+}
+
+// continuesRun reports whether a read comes right behind one of its own run that goes the same way. All of that run then does.
+func (p *Pipeline) continuesRun(c *Command, way Way) bool {
+	last := p.open.newest
+	return c.InRuns && last != nil && last.way == way && last.Number+1 == c.Number && last.Since == c.Since && last.state == Running
 }
 
 // Way returns the one that the command goes.

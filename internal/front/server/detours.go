@@ -157,7 +157,7 @@ func (h *handler) detourFor(slot clustermap.Slot, relays bool) clustermap.NodeID
 	all := h.server.hot.Load().list()
 	i := slices.IndexFunc(all, func(hot hotSlot) bool { return hot.Slot == slot })
 	_, hasBegun := h.conn.Session().Transaction.Key()
-	if i < 0 || len(all[i].open) == 0 || h.conn.Tagged() || h.relaying != nil && h.relaying.all || hasBegun {
+	if i < 0 || len(all[i].open) == 0 || h.conn.Tagged() || h.relaysAll() || hasBegun {
 		return 0
 	}
 	hot, self := &all[i], h.server.backend.Self()

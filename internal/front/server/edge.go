@@ -55,13 +55,15 @@ func (h *handler) becomeEdge(op *conn.Call) {
 	}
 }
 
+func (h *handler) relaysAll() bool { return h.relaying != nil && h.relaying.all }
+
 // mayRelay spares a cluster without hot slots all else in this file.
 func (h *handler) mayRelay() bool { return h.relaying != nil || h.server.hot.Load() != nil }
 
 // pathOf says whether the connection relays the commands to a key, and whether the map wants it to.
 func (h *handler) pathOf(key []byte) (partition clustermap.PartitionID, relays, should bool) {
 	r := h.relaying
-	if all := r != nil && r.all; all || h.conn.Tagged() {
+	if all := h.relaysAll(); all || h.conn.Tagged() {
 		return 0, all, all
 	}
 	partition = clustermap.SlotOf(key).Partition(h.server.partitionCount())

@@ -71,6 +71,12 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 
 // runsAtEdge reports whether it has relayed a command with a key, or has sent its client to an edge.
 func (h *handler) runsAtEdge(op *conn.Call, parsed *command.Command) bool {
+	if parsed.Spec.Is(command.FeedsCopies) { // a copy's holder has chosen its source, and would not follow a redirect
+		if h.relaysAll() {
+			h.relay(op).Run(op, parsed)
+		}
+		return h.relaysAll()
+	}
 	if h.sample(parsed.Key, parsed.Writes()); !h.mayRelay() {
 		return false
 	}

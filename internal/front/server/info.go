@@ -12,6 +12,8 @@ type Figures struct {
 	Keys       int64 // in the partitions that the node leads
 	// Extra makes up the section named Tallow.
 	Extra []Figure
+	// Copies is the section about those that it keeps as an edge.
+	Copies session.Section
 }
 
 // Figure is one line of INFO.
@@ -27,7 +29,7 @@ func (s *Server) infoSections() []session.Section {
 	for _, figure := range figures.Extra {
 		own.Fields = append(own.Fields, session.Field{Name: figure.Name, Value: figure.Value})
 	}
-	return append(session.DataSections(figures.Data()), own)
+	return append(session.DataSections(figures.Data()), own, figures.Copies)
 }
 
 // Data returns the figures that add up over a cluster.

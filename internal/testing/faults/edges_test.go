@@ -74,6 +74,12 @@ func TestEdgesThroughEachFault(t *testing.T) {
 	const wanted = 4 // so that some pull from others
 	r := startWithEdges(t, 7, wanted, 1)
 	defer r.summon([]witness{r.freshnessWitness()})()
+	r.await("an edge's copy feeds another's", func() bool {
+		return slices.ContainsFunc(r.Nodes, func(node *process) bool {
+			info, err := ask(node, time.Second, "INFO", "copies")
+			return err == nil && !strings.Contains(info.Text(), "copy_served_pulls:0")
+		})
+	})
 	for _, fault := range []struct {
 		name string
 		hit  func(edge *process) (lost *process)

@@ -166,17 +166,36 @@ func TestEverythingOnAHotSlotWorksAtAnEdge(t *testing.T) {
 		return err
 	})
 
+	// A screen's three reads are one run of the Go client's, and the copy answers them all.
+	testcluster.Eventually(t, func() error {
+		before := figureAt(t, c, "copies", "copy_reads:")
+		screen := []client.Command{{"ZREVRANK", hotKey, "ann"}, {"ZCARD", hotKey}, {"ZSCORE", hotKey, "ann"}}
+		for _, result := range own.Pipeline(ctx, screen...) {
+			if result.Err != nil {
+				return result.Err
+			}
+		}
+		if copied := figureAt(t, c, "copies", "copy_reads:") - before; copied != 3 {
+			return fmt.Errorf("the copy has answered %d reads", copied)
+		}
+		return nil
+	})
+
 	cluster.MustRun("hot", hotKey, "--edges", "0")
 	if cluster.Primary(hotKey) != edge {
 		expect(t, c, "MOVED", "ZCARD", hotKey)
 	}
 }
 
-func callsAt(t *testing.T, node *redis.Client, name string) (calls int) {
-	t.Helper()
-	_, line, _ := strings.Cut(node.Info(t.Context(), "commandstats").Val(), "cmdstat_"+name+":")
-	_, _ = fmt.Sscanf(line, "calls=%d", &calls) // it stays zero for a command that was never sent
-	return calls
+// figureAt returns the number behind a label in INFO, or zero if there is none.
+func figureAt(t *testing.T, node *redis.Client, section, label string) (figure int) {
+	_, rest, _ := strings.Cut(node.Info(t.Context(), section).Val(), "\n"+label)
+	_, _ = fmt.Sscanf(rest, "%d", &figure)
+	return figure
+}
+
+func callsAt(t *testing.T, node *redis.Client, name string) int {
+	return figureAt(t, node, "commandstats", "cmdstat_"+name+":calls=")
 }
 
 // masterOf returns the address that a connection is shown for the hot slot, and checks that the three ways to ask agree.

@@ -1,0 +1,59 @@
+package driver
+
+import "time"
+
+// A small machine runs out of packets before CPU, and an edge by itself would send each write in a packet of its own.
+// So an edge spaces its batches to a hot slot's primary. Below that rate nothing waits.
+
+const (
+	// spacingBurst is how many batches may follow each other at once after a lull.
+	spacingBurst = 4
+	// fullBatch takes several packets whenever it leaves.
+	fullBatch = 8 << 10
+)
+
+// SpaceBatches sets the least mean time between the client's batches to some nodes, by address.
+func (c *Client) SpaceBatches(gaps map[string]time.Duration) {
+	c.mu.Lock()
+	defer c.unlock()
+	c.gaps = gaps
+}
+
+// A spacer is a token bucket for one connection's batches.
+type spacer struct {
+	nextAt instant
+	// holds says that a batch waits for nextAt. The timer sends it then, unless a request that comes later is quicker.
+	holds bool
+	timer *time.Timer
+}
+
+// mayWrite reports whether the writer is worth starting.
+func (c *conn) mayWrite(now instant) bool {
+	return !c.spacer.holds || now >= c.spacer.nextAt || len(c.out.bytes) >= fullBatch
+}
+
+// holdsBatch reports whether what is queued must wait, and otherwise counts it as sent.
+func (c *conn) holdsBatch() bool {
+	s, gap := &c.spacer, c.client.gaps[c.address]
+	if gap == 0 {
+		s.holds = false
+		return false
+	}
+	now := now()
+	switch s.holds = now < s.nextAt && len(c.out.bytes) < fullBatch; {
+	case !s.holds:
+		s.nextAt = min(max(s.nextAt, now-spacingBurst*gap), now) + gap
+	case s.timer == nil:
+		s.timer = c.client.after(s.nextAt-now, c.endHold)
+	default:
+		s.timer.Reset(s.nextAt - now)
+	}
+	return s.holds
+}
+
+func (c *conn) endHold() {
+	if c.spacer.holds && !c.writing && !c.failed {
+		c.writing = true
+		c.startWriting()
+	}
+}
