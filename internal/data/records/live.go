@@ -29,7 +29,7 @@ func (tx *Tx) NoteWritten(g Generation) {
 		return
 	}
 	if r.writes%writesPerReading == 0 || tx.OwnTime-r.stampAtReading >= millisecondsPerReading {
-		now := time.Now()
+		now := m.sortedSets.now()
 		if now.Sub(r.writtenAt) >= liveFor {
 			r.writes = 0
 		}
@@ -44,7 +44,7 @@ func (tx *Tx) NoteWritten(g Generation) {
 // liveBytes sums the live sets, and forgets those that no longer are.
 func (c *sortedSetCache) liveBytes() (bytes int64) {
 	c.live = slices.DeleteFunc(c.live, func(r *residentSet) bool {
-		r.live = r.writes >= liveWrites && time.Since(r.writtenAt) < liveFor
+		r.live = r.writes >= liveWrites && c.now().Sub(r.writtenAt) < liveFor
 		return !r.live
 	})
 	for _, r := range c.live {
@@ -119,7 +119,7 @@ func (p *Partition) HoldsSortedSets() bool { return len(p.sortedSets) > 0 }
 // not been written for so long that even a replica that lags would not count it as live.
 func (p *Partition) IsIdleTreeOver(g Generation, bytes int64) bool {
 	r := p.sortedSets[g]
-	return r != nil && r.set != nil && buildBytes(Extent{Count: r.set.Len(), Bytes: r.bytes}) > bytes && time.Since(r.writtenAt) > time.Minute
+	return r != nil && r.set != nil && buildBytes(Extent{Count: r.set.Len(), Bytes: r.bytes}) > bytes && p.store.memory.sortedSets.now().Sub(r.writtenAt) > time.Minute
 }
 
 // DisplacesLiveSet reports whether fetching what is missing would evict a sorted set that is being written.

@@ -2,6 +2,7 @@ package records
 
 import (
 	"math"
+	"time"
 
 	"lanternfall.example/tallow/internal/data/zset"
 )
@@ -16,7 +17,7 @@ type Mirror struct {
 
 // NewMirror returns a mirror that shows nothing.
 func NewMirror() *Mirror {
-	s := &Store{disk: new(disk), memory: memory{limit: math.MaxInt64, cache: newCache(0)}}
+	s := &Store{disk: new(disk), memory: memory{limit: math.MaxInt64, cache: newCache(0), sortedSets: sortedSetCache{now: time.Now}}}
 	m := &Mirror{Partition: &Partition{store: s, stripe: new(stripe)}}
 	m.sortedSets = map[Generation]*residentSet{0: &m.shown}
 	m.shown.partition, m.shown.place = m.Partition, s.memory.sortedSets.recent.PushFront(&m.shown)

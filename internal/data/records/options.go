@@ -35,6 +35,8 @@ type Options struct {
 	OnScarce func(belowReserve, short bool)
 	// OtherwiseFull, if set, reports off the core that space can't be had whatever is free, as under a quota.
 	OtherwiseFull func() bool
+	// Now is the clock by which a sorted set counts as being written. It defaults to time.Now.
+	Now func() time.Time
 	// Post runs a function on the core. The store calls it only from its own goroutines.
 	Post func(func())
 	// OnFatal is told of a disk error or corruption, on any goroutine, and should
@@ -63,6 +65,9 @@ const (
 )
 
 func (o Options) withDefaults() Options {
+	if o.Now == nil {
+		o.Now = time.Now
+	}
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}

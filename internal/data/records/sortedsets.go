@@ -26,6 +26,8 @@ type sortedSetCache struct {
 	building             int
 	// viewed are trees that have left the cache and live on for their open views, oldest first.
 	viewed []*zset.SortedSet
+	// now is Options.Now.
+	now func() time.Time
 	// live has the sets in recent that may still be live.
 	live []*residentSet
 	// large has the sets, in recent or on their way, that may have rivals.

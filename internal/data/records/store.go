@@ -48,6 +48,7 @@ func open(options Options) (*Store, error) {
 	}
 	s.workers = startWorkers(options.Post)
 	s.memory.start(d.budget, s.Later)
+	s.memory.sortedSets.now = options.Now
 	s.startWriteback()
 	s.upkeep.Go(s.watchDiskSpace)
 	return s, nil

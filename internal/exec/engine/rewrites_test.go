@@ -80,6 +80,16 @@ func TestOneRewriteMustFitInAFullDisk(t *testing.T) {
 	}
 }
 
+// Such a write is admitted when the Finish of its key's lock is in the log before it.
+func TestFullDiskAdmitsTheRemovalOfARangeFromALockedKey(t *testing.T) {
+	n := newSteppingNode(t)
+	n.fill("ZADD", "{t}z", 500, func(i int) []string { return []string{fmt.Sprint(i), fmt.Sprintf("%0100d", i)} })
+	n.attempt("match", "INCR board; ZCARD {t}z").prepare("ZCARD {t}z", "agreed *[:500]")
+	if !n.admits("ZREMRANGEBYSCORE {t}z 0 9", call.Capacity{Growth: -1, Spare: 2 << 20}) {
+		t.Error("it was refused")
+	}
+}
+
 func TestSmallRewritesDoNotShutOutATrimThatFreesMuch(t *testing.T) {
 	n, room := newNode(t, engine.Options{}), call.Capacity{Growth: -64 << 20, Spare: 14 << 20}
 	n.do("SET {t}session " + strings.Repeat("x", 3000) + " EX 100")

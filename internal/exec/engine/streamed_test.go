@@ -272,7 +272,8 @@ func TestColdBoardIsCutWithoutBeingLoaded(t *testing.T) {
 
 func TestReadingAnArchiveNeverEvictsTheLiveBoard(t *testing.T) {
 	const members = 330_000 // 22 MB in memory, of which the budget holds one and a half
-	n := newNode(t, engine.Options{Store: records.Options{Memory: 64 << 20}})
+	var clock atomic.Int64
+	n := newNode(t, engine.Options{Store: records.Options{Memory: 64 << 20, Now: func() time.Time { return time.Unix(clock.Load(), 0) }}})
 	n.fill("ZADD", "{t}live", members, func(i int) []string { return words(strconv.Itoa(i), playerName(i)) })
 	n.expect("ZRANGESTORE {t}top {t}live 0 39999", ":40000")
 	n.expect("ZRANGESTORE {t}next {t}live 40000 139999", ":100000")
@@ -300,7 +301,8 @@ func TestReadingAnArchiveNeverEvictsTheLiveBoard(t *testing.T) {
 	if got := n.storeStats().SortedSetLoads - loads; got != 2 {
 		t.Errorf("%d sorted sets were loaded, and only two small ones were read", got)
 	}
-	n.awaitReply("ZRANK {t}archive player:000000007", ":7") // once the board is idle
+	clock.Add(60) // so that the board is idle
+	n.awaitReply("ZRANK {t}archive player:000000007", ":7")
 }
 
 func TestPrimaryLogsNothingThatWouldEvictABackupsLiveBoard(t *testing.T) {
@@ -325,7 +327,7 @@ func TestPrimaryLogsNothingThatWouldEvictABackupsLiveBoard(t *testing.T) {
 
 func TestAnArchiveBorrowsTheRecordsRoomBesideALiveBoard(t *testing.T) {
 	const members, underMemberBytes = 450_000, 50
-	n := newNode(t, engine.Options{Store: records.Options{Memory: 64 << 20}})
+	n := newNode(t, engine.Options{Store: records.Options{Memory: 64 << 20, Now: func() time.Time { return time.Unix(0, 0) }}})
 	n.fill("ZADD", "{t}live", members, func(i int) []string { return words(strconv.Itoa(i), playerName(i)) })
 	// The two take a little more than the sorted sets' share.
 	archived := int(n.engine.Store().MaxSortedSetBytes()-n.storeStats().SortedSetBytes) / underMemberBytes

@@ -106,7 +106,11 @@ func (s *Scope) popBytes(key values.Summary, popped int) int64 {
 
 // rangeRemovalBytes takes a range that it can't count for half of the set.
 func (s *Scope) rangeRemovalBytes(cmd *command.Command, whole values.Size, by measure) int64 {
-	removed, known := newForecaster(s, cmd).selected(&rangeQuery{by: by}, 1)
+	forecaster := newForecaster(s, cmd)
+	if s.Partition.Blocks().LockOn(cmd.Key) != nil { // its members can't be looked at
+		forecaster = newForecaster(&Scope{Partition: s.Partition}, cmd)
+	}
+	removed, known := forecaster.selected(&rangeQuery{by: by}, 1)
 	if !known {
 		removed = whole.Elements / 2
 	}
