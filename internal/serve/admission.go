@@ -159,6 +159,8 @@ func (a *admission) dispatch(p pending) obstacle {
 		return noTurn
 	case !p.HasReplyMemory(a.retry):
 		return noReplyMemory
+	case a.followsPrecedent(&p):
+		a.logBehindPrecedent(&p)
 	case !h.Machine.Prepare(r.id, h.callOf(p.Request), a.retry) || a.waitsForTime(p):
 		if p.Call != nil && p.Call.Loads != nil && p.Call.Loads.Last {
 			return a.held.longWaitIfRoom()
@@ -198,7 +200,7 @@ func (h *Host) callOf(request *call.Request) *call.Call {
 func (a *admission) startWrite(p pending) {
 	r, h := a.replica, a.replica.host
 	p.Call.Backups, p.Call.Unapplied = r.FollowersCapacity(), r.End().Seq-r.Applied()
-	p.Call.Hot, p.Call.Turn = r.lead.heat.tooHotToLock, h.period.number
+	p.Call.Hot = r.lead.heat.tooHotToLock
 	switch {
 	case !p.Write && !p.Call.Crowded:
 		a.logRequest(p)
@@ -215,6 +217,9 @@ func (a *admission) startWrite(p pending) {
 			r.Propose(p.Call.Grant)
 		}
 		r.EndClaim(p.claim, r.End().Seq+1)
+		if p.Call.HadRoom && p.Call.Unapplied > 0 { // a lone write is unlikely to have a successor
+			a.notePrecedent(&p)
+		}
 		a.logRequest(p)
 	default:
 		r.EndClaim(p.claim, 0)
@@ -251,8 +256,7 @@ func (a *admission) logRequest(p pending) {
 	}
 	a.keepTimeInOrder(p.Request)
 	isFenced := a.fence(&p)
-	p.at, p.Logged = r.Propose(payloadToLog(&p)), true
-	p.started, p.place = r.host.now, p.at.Seq-r.Applied()
+	a.propose(&p, payloadToLog(&p))
 	if p.Call.Step != nil {
 		a.noteStep(&p)
 	} else if !p.Write {
@@ -272,14 +276,24 @@ func (a *admission) logRequest(p pending) {
 	if a.waiters != nil {
 		a.noteLogged(&p)
 	}
-	r.host.closeCall(p.Request) // by the commit it would have left the cache, and decoding again is quicker
-	r.traceLogged(&p)
-	r.inflight.writes.Push(p)
-	r.inflight.seen.note(p.Conn, p.at.Seq)
-	r.shedder.noteStart()
-	if a.waiters != nil {
+	if a.awaitCommit(&p); a.waiters != nil {
 		a.advance(false)
 	}
+}
+
+func (a *admission) propose(p *pending, payload []byte) {
+	r := a.replica
+	p.at, p.Logged = r.Propose(payload), true
+	p.started, p.place = r.host.now, p.at.Seq-r.Applied()
+}
+
+func (a *admission) awaitCommit(p *pending) {
+	r := a.replica
+	r.host.closeCall(p.Request) // by the commit it would have left the cache, and decoding again is quicker
+	r.traceLogged(p)
+	r.inflight.writes.Push(*p)
+	r.inflight.seen.note(p.Conn, p.at.Seq)
+	r.shedder.noteStart()
 }
 
 // startRead runs a read, for one slice at least.

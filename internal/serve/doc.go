@@ -43,7 +43,7 @@
 // An entry can't be taken back, so the log is kept short and the queue forms before it, where requests can still be refused.
 // window.go bounds how far the log runs ahead of applying, here and at the backups. overload.go refuses what would wait too long.
 // share.go divides the core's time among partitions, and throttle.go slows costly writes while a replica is catching up.
-// preview.go only warms the processor's cache, and changes no outcome.
+// precedent.go admits a hot board's updates together. preview.go only warms the processor's cache, and changes no outcome.
 //
 // # Words
 //

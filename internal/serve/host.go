@@ -43,6 +43,7 @@ type Host struct {
 	pressure    overload.Gauge
 	throttle    throttle
 	predictions predictions
+	precedent   precedent
 	// waitersOffset is the cluster's time less the Host's.
 	waitersOffset time.Duration
 	stats         Stats

@@ -36,8 +36,10 @@ type Machine interface {
 	// It may miss one, which then goes through the log.
 	Recall(p clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply) bool
 	// Admit decides whether a call may be logged. If not, it has put the refusal,
-	// such as OOM, in reply. If so, it may have set the call's Grant.
+	// such as OOM, in reply. If so, it may have set the call's Grant, and its HadRoom.
 	Admit(p clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply) bool
+	// AdmitsID reports whether a request ID would surely give Prepare nothing to load, and Admit nothing to refuse.
+	AdmitsID(p clustermap.PartitionID, requestID []byte, now int64) bool
 	// AwaitsDiskSpace reports whether a prepared write that Admit would refuse will soon have disk space.
 	// It must then be asked again at each tick.
 	AwaitsDiskSpace(p clustermap.PartitionID, c *call.Call) bool

@@ -59,18 +59,13 @@ func (e *Engine) Admit(id clustermap.PartitionID, c *call.Call, now int64, reply
 // hasRoomFor is the end of Admit for a write.
 func (e *Engine) hasRoomFor(c *call.Call, p *values.Partition, now int64, reply *call.Reply) bool {
 	idIsCrowded := c.RequestID != nil && p.RequestIDs().Crowded(c.ID.Time)
-	if !idIsCrowded && e.precedent.covers(c, p) {
-		return true
-	}
 	refusal := e.shortage(c, p)
 	if idIsCrowded {
 		refusal = cmp.Or(refusal, errIDCrowded)
 	}
 	if refusal == "" || e.isSettled(c, p, now) {
 		e.grantFor(c, p)
-		if refusal == "" {
-			e.notePrecedent(c, p)
-		}
+		c.HadRoom = refusal == "" && c.DiskNeed == 0 && c.Stops == 0
 		return true
 	}
 	e.stats.Refusals++

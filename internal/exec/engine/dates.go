@@ -4,6 +4,7 @@ import (
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
 )
@@ -30,7 +31,7 @@ func (e *Engine) misdated(c *call.Call, p *values.Partition, now int64) command.
 	}
 	ids := p.RequestIDs()
 	dating := requestid.Dating{Time: now, Era: ids.Era()}
-	if c.ID.Time > now+e.clockLead+maxIDLeadMilliseconds {
+	if e.isTooFarAhead(c.ID.Time, now) {
 		if outcome := e.outcomeOf(c, p, now); outcome == idtable.Stored || outcome == idtable.Reused {
 			return ""
 		}
@@ -43,6 +44,21 @@ func (e *Engine) misdated(c *call.Call, p *values.Partition, now int64) command.
 		return command.Error(dating.RefuseExpired())
 	}
 	return ""
+}
+
+// AdmitsID reports whether a request ID is a fresh, dated one that Admit would pass without a look-up.
+func (e *Engine) AdmitsID(id clustermap.PartitionID, requestID []byte, now int64) bool {
+	var parsed requestid.ID
+	if parsed.Set(requestID) != nil || parsed.Keep > 0 || e.isTooFarAhead(parsed.Time, now) {
+		return false
+	}
+	p := e.store.Partition(id)
+	ids := p.RequestIDs()
+	return !isOldDate(p, parsed.Time) && !ids.MayRefuse(parsed.Time, now, e.retention) && !ids.Crowded(parsed.Time)
+}
+
+func (e *Engine) isTooFarAhead(date, now int64) bool {
+	return date > now+e.clockLead+maxIDLeadMilliseconds
 }
 
 // outcomeOf returns what the entries applied so far make of a call's request ID. It is New if that is unknown.

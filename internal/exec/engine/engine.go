@@ -70,7 +70,6 @@ type Engine struct {
 	clockLead int64
 	restore   clustermap.Restore
 	ledger    ledger
-	precedent precedent
 	idQuotas  idQuotas
 	rewrites  rewrites
 	trims     rewrites

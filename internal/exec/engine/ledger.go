@@ -189,7 +189,6 @@ func (e *Engine) fitsOnDisk(c *call.Call, p *values.Partition) bool {
 
 // grantFor sets the grant that must precede a write that has been admitted, if it needs one.
 func (e *Engine) grantFor(c *call.Call, p *values.Partition) {
-	e.precedent.partition = nil
 	settings, outstanding := &p.State().Settings, e.ledger.outstanding()
 	seq := p.Applied().Seq + c.Unapplied + 1
 	free := e.diskSpace(c).less(outstanding)

@@ -42,7 +42,11 @@ func (w *warmPages) add(page idPage) {
 
 // mayReadOldID reports whether the look-up of a call's request ID could need the disk.
 func mayReadOldID(p *values.Partition, c *call.Call) bool {
-	return c.RequestID != nil && (c.ID.Time <= p.Time()-warmIDMilliseconds || p.RequestIDs().Predates(c.ID.Time))
+	return c.RequestID != nil && isOldDate(p, c.ID.Time)
+}
+
+func isOldDate(p *values.Partition, date int64) bool {
+	return date <= p.Time()-warmIDMilliseconds || p.RequestIDs().Predates(date)
 }
 
 // readsOldID is mayReadOldID that asks the index, for a call with one key.

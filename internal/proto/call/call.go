@@ -104,8 +104,8 @@ type Call struct {
 	Backups *Capacity
 	// Unapplied counts the entries that are ahead of it, while it is admitted.
 	Unapplied clustermap.Seq
-	// Turn numbers the batch in which it is admitted, during which no news of the backups comes. Zero is no batch.
-	Turn uint64
+	// HadRoom says that nothing was short as the write was admitted, and that it needed no more than the usual grant.
+	HadRoom bool
 	// DiskNeed is the grant that the write has needed at least, if it has exceeded one, and Stops how often it has.
 	DiskNeed int64
 	Stops    int
@@ -158,7 +158,7 @@ func (c *Call) Reset(payload []byte) {
 	c.Payload, c.Kind, c.Loads, c.Derived = payload, KindOf(payload), nil, nil
 	c.Step, c.LockedKey, c.FoundLocks = nil, nil, nil
 	c.DiskNeed, c.Stops, c.DiskPromised, c.Grant, c.IDDigest = 0, 0, 0, nil, [16]byte{}
-	c.Level, c.NamesTooMuch, c.OpensTooMuch = 0, false, false
+	c.Level, c.NamesTooMuch, c.OpensTooMuch, c.HadRoom = 0, false, false, false
 	c.Crowded, c.Repeats, c.Committed, c.decoded = false, false, false, false
 }
 
