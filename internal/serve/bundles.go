@@ -11,8 +11,9 @@ import (
 // Committed entries are taken a few dozen at a time. Their calls are opened together, so that each is
 // decoded once for the Machine's preview and for its applying, and the Machine may apply them as a bundle.
 
-// previewBytes ends a batch of long calls, such as blocks, early enough for all that they need to stay in the processor's cache.
-const previewBytes = 3 << 10
+// A batch has openedCalls at most. openedBytes ends one of long calls, such as blocks, early enough for all that they need to
+// stay in the processor's cache.
+const openedCalls, openedBytes = 64, 5 << 10
 
 // An openCall is that of a committed entry, until the entry has been applied.
 type openCall struct {
@@ -32,7 +33,7 @@ func (r *partition) openCalls(entries []call.Entry) {
 		r.dropNextCall()
 	}
 	writes := r.inflight.writes.Items()
-	for i, bytes := 0, 0; i < min(len(entries), previewCalls) && bytes < previewBytes; i++ {
+	for i, bytes := 0, 0; i < min(len(entries), openedCalls) && bytes < openedBytes; i++ {
 		e := &entries[i]
 		c := h.calls.Open(e.Payload)
 		c.Committed, bytes = true, bytes+len(e.Payload)

@@ -53,7 +53,7 @@ type Host struct {
 	spareFlows   fifo.Queue[*flow]
 	calls        call.Pool
 	upcoming     []call.Previewed             // gathers what the Machine is shown next
-	bundle       [previewCalls]call.Committed // working memory of applyBundle
+	bundle       [openedCalls]call.Committed // working memory of applyBundle
 }
 
 // New returns a Host that holds nothing until SetMap is called. Its log must have been synced up to its Mark.

@@ -20,7 +20,7 @@ type precedent struct {
 // notePrecedent is for a write that the Machine has admitted with room to spare, and that is logged next.
 func (a *admission) notePrecedent(p *pending) {
 	r, h := a.replica, a.replica.host
-	if likeness, ok := p.Call.LikenessOf(p.Payload); ok && h.KnowsTime() {
+	if likeness, ok := p.Call.LikenessOf(p.Payload); ok {
 		h.precedent = precedent{r, h.period.number, r.End().Seq + 1, r.Applied(), likeness}
 	}
 }

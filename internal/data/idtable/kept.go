@@ -85,26 +85,26 @@ func (k *kept) advance(now int64) {
 }
 
 // lookUp returns New, Stored or Reused. An ID that has expired is New.
-func (k *kept) lookUp(side Reader, r Request, now int64) (Outcome, Reply, error) {
+func (k *kept) lookUp(side Reader, r Request, now int64) (Outcome, *Reply, error) {
 	for _, b := range k.buckets {
 		value, err := k.find(side, b.key(r.Digest))
 		if err != nil {
-			return New, Reply{}, err
+			return New, nil, err
 		}
 		if value == nil {
 			continue
 		}
 		switch first, _, err := DecodeRecord(value); {
 		case err != nil:
-			return New, Reply{}, err
+			return New, nil, err
 		case first.expiry() <= now:
 		case first.Fingerprint != r.Fingerprint:
-			return Reused, Reply{}, nil
+			return Reused, nil, nil
 		default:
-			return Stored, Reply{bytes: first.Reply}, nil
+			return Stored, &Reply{bytes: first.Reply}, nil
 		}
 	}
-	return New, Reply{}, nil
+	return New, nil, nil
 }
 
 // find returns the latest value of a key, or nil.

@@ -23,10 +23,13 @@ type Reply struct {
 }
 
 // AtHand reports whether Bytes takes no time. Otherwise any goroutine may call that, and owns the result.
-func (r Reply) AtHand() bool { return r.side == nil && r.parts == nil }
+func (r *Reply) AtHand() bool { return r == nil || r.side == nil && r.parts == nil }
 
 // Bytes returns the reply, which must not be modified if it was at hand.
-func (r Reply) Bytes() ([]byte, error) {
+func (r *Reply) Bytes() ([]byte, error) {
+	if r == nil {
+		return nil, nil
+	}
 	switch {
 	case r.side != nil:
 		return readReply(r.side, r.slice, r.digest)

@@ -110,25 +110,25 @@ func (t *Table) TickDue(retention time.Duration) (unixMilliseconds int64, ok boo
 }
 
 // Lookup decides a request at the partition's time now, and changes no logical state. The reply
-// comes with Stored. Only a retry, a kept ID, or one from before the index's
+// is nil but with Stored. Only a retry, a kept ID, or one from before the index's
 // memory, reads the disk; after an error the outcome is unknown and the command must not run.
-func (t *Table) Lookup(r *Request, now int64, retention time.Duration) (Outcome, Reply, error) {
+func (t *Table) Lookup(r *Request, now int64, retention time.Duration) (Outcome, *Reply, error) {
 	if r.Keep > 0 {
 		return t.kept.lookUp(t.side, *r, now)
 	}
 	if t.refuses(r) {
-		return Expired, Reply{}, nil
+		return Expired, nil, nil
 	}
 	outcome, reply, err := t.recall(r)
 	switch {
 	case err != nil:
-		return outcome, Reply{}, fmt.Errorf("look up a request ID: %w", err)
+		return outcome, nil, fmt.Errorf("look up a request ID: %w", err)
 	case outcome != New:
 		return outcome, reply, nil
 	case r.Time < now-retention.Milliseconds():
-		return Expired, Reply{}, nil
+		return Expired, nil, nil
 	}
-	return New, Reply{}, nil
+	return New, nil, nil
 }
 
 // Covers reports whether the table has had IDs of about this date. Recording another then changes no other ID's outcome.
@@ -168,15 +168,15 @@ func (t *Table) Crowded(unixMilliseconds int64) bool {
 }
 
 // recall looks among the records: New, Stored or Reused.
-func (t *Table) recall(r *Request) (Outcome, Reply, error) {
+func (t *Table) recall(r *Request) (Outcome, *Reply, error) {
 	s := sliceOf(r.Time)
 	if t.unused(s) {
-		return New, Reply{}, nil
+		return New, nil, nil
 	}
 	held := t.index.use(s)
 	if t.mayLack(held) {
 		if err := t.missed(held); err != nil {
-			return New, Reply{}, err
+			return New, nil, err
 		}
 		if held.misses[t.number] < missesBeforeLoad {
 			return t.read(r, anyPage)
@@ -185,7 +185,7 @@ func (t *Table) recall(r *Request) (Outcome, Reply, error) {
 	if page, tagged := held.locate(tagOf(r.Digest)); tagged {
 		return t.read(r, page)
 	}
-	return New, Reply{}, nil
+	return New, nil, nil
 }
 
 // missesBeforeLoad weighs indexing a slice again against searching its pages, which is several
@@ -205,7 +205,7 @@ func (t *Table) missed(held *sliceIndex) error {
 }
 
 // read looks for the request in the located page.
-func (t *Table) read(r *Request, page locator) (Outcome, Reply, error) {
+func (t *Table) read(r *Request, page locator) (Outcome, *Reply, error) {
 	s := sliceOf(r.Time)
 	var match *entry
 	err := t.scanEntries(s, page.prefix(), func(_ slice, _ Digest, e entry) bool {
@@ -216,16 +216,16 @@ func (t *Table) read(r *Request, page locator) (Outcome, Reply, error) {
 	})
 	switch {
 	case err != nil || match == nil:
-		return New, Reply{}, err
+		return New, nil, err
 	case match.fingerprint != r.Fingerprint:
-		return Reused, Reply{}, nil
+		return Reused, nil, nil
 	case !match.replyApart:
-		return Stored, Reply{bytes: match.reply}, nil
+		return Stored, &Reply{bytes: match.reply}, nil
 	}
 	if reply, found := t.pending.reply(r.Digest); found {
-		return Stored, reply, nil
+		return Stored, &reply, nil
 	}
-	return Stored, Reply{side: t.side, slice: s, digest: r.Digest}, nil
+	return Stored, &Reply{side: t.side, slice: s, digest: r.Digest}, nil
 }
 
 // scanEntries visits a slice's pending and stored pages whose names start with prefix.

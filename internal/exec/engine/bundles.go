@@ -143,7 +143,8 @@ func (x *bundler) applyEntries() {
 	for goesOn := true; goesOn; {
 		this := &x.entries[x.reached]
 		x.task = task{}
-		x.partition, x.tx, x.logged, x.entry, x.call, x.reply = p, tx, true, *this.Entry, this.Call, this.Reply
+		x.partition, x.tx, x.logged, x.call, x.reply = p, tx, true, this.Call, this.Reply
+		x.entry = *this.Entry
 		if x.err = x.apply(); x.err != nil || x.overGrant || x.stopped || x.metLock {
 			return
 		}

@@ -56,7 +56,7 @@ func digestOf(c *call.Call) *idtable.Digest {
 }
 
 // lookUp decides what becomes of a call with these requests, and returns its stored reply if it has one.
-func (e *Engine) lookUp(p *values.Partition, requests []idtable.Request, now int64) (idtable.Outcome, idtable.Reply, error) {
+func (e *Engine) lookUp(p *values.Partition, requests []idtable.Request, now int64) (idtable.Outcome, *idtable.Reply, error) {
 	outcome, stored, err := p.RequestIDs().Lookup(&requests[0], now, e.retention)
 	if err != nil || outcome != idtable.New || len(requests) == 1 {
 		return outcome, stored, err
@@ -105,7 +105,7 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 
 // earlierRefusal returns one that a resent call must get again, or else idtable.New.
 // A lost attempt may have been refused with later writes in the log behind it. This one must not run after those.
-func (x *execution) earlierRefusal(c *call.Call, request *idtable.Request, now int64) (idtable.Outcome, idtable.Reply, error) {
+func (x *execution) earlierRefusal(c *call.Call, request *idtable.Request, now int64) (idtable.Outcome, *idtable.Reply, error) {
 	p := x.partition
 	if namesItsScript(c, p) {
 		if outcome, stored, err := p.RequestIDs().Lookup(new(request.OfUnknownScript()), now, x.retention); outcome == idtable.Stored || err != nil {
@@ -114,7 +114,7 @@ func (x *execution) earlierRefusal(c *call.Call, request *idtable.Request, now i
 	}
 	outcome, stored, err := p.RequestIDs().Lookup(new(request.OfRefusal()), now, x.retention)
 	if outcome != idtable.Stored || err != nil {
-		return idtable.New, idtable.Reply{}, err
+		return idtable.New, nil, err
 	}
 	return outcome, stored, nil
 }
@@ -135,7 +135,7 @@ func namesItsScript(c *call.Call, p *values.Partition) bool {
 }
 
 // answerKnown answers a call whose request ID keeps it from running.
-func (x *execution) answerKnown(outcome idtable.Outcome, stored idtable.Reply) error {
+func (x *execution) answerKnown(outcome idtable.Outcome, stored *idtable.Reply) error {
 	switch outcome {
 	case idtable.Stored:
 		x.stats.Retries++
@@ -238,7 +238,7 @@ func (x *execution) remember(requests []idtable.Request, reply []byte) {
 }
 
 // repeat answers a retry, if anyone waits for it.
-func (x *execution) repeat(stored idtable.Reply) error {
+func (x *execution) repeat(stored *idtable.Reply) error {
 	switch {
 	case x.reply == nil:
 		return nil
@@ -251,7 +251,7 @@ func (x *execution) repeat(stored idtable.Reply) error {
 	return err
 }
 
-func (x *execution) repeatSlowly(stored idtable.Reply) error {
+func (x *execution) repeatSlowly(stored *idtable.Reply) error {
 	var reply []byte
 	var err error
 	x.tx.OffCore(func(context.Context) { reply, err = stored.Bytes() })

@@ -2,38 +2,49 @@ package engine_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
-func TestWriteBehindALikeOneIsStillJudgedByItsIDAndItsTurn(t *testing.T) {
+func TestOnlyAWriteWithRoomIsAPrecedent(t *testing.T) {
 	n := newNode(t, engine.Options{})
 	roomy, full := space(1<<40), call.Capacity{Growth: -1, Spare: 1 << 30}
+	id := fmt.Sprint(n.now, "-a")
+	n.expect("ONCE "+id+" ZINCRBY board 1 ann", ",1")
 	for _, step := range []struct {
-		why, line       string
-		turn            uint64
-		backups         *call.Capacity
-		diskNeed        int64
-		admitted, grant bool
+		why               string
+		args              []string
+		backups           *call.Capacity
+		diskNeed          int64
+		admitted, hadRoom bool
 	}{
-		{"the first", "ZINCRBY board 1 ann", 1, &roomy, 0, true, true},
-		{"its like", "ZINCRBY board 2 bob", 1, &roomy, 0, true, false},
-		{"one dated ahead", fmt.Sprint("ONCE ", n.now+3_600_000, "-a ZINCRBY board 1 ann"), 1, &roomy, 0, false, false},
-		{"one that has exceeded a grant", "ZINCRBY board 1 ann", 1, &roomy, 1 << 20, true, true},
-		{"one behind a raised grant", "ZINCRBY board 1 ann", 1, &roomy, 0, true, true},
-		{"one in the next turn", "ZINCRBY board 1 ann", 2, &full, 0, false, false},
-		{"one behind a refusal", "ZINCRBY board 1 ann", 2, &full, 0, false, false},
+		{"a usual one", nil, &roomy, 0, true, true},
+		{"one that has exceeded a grant", nil, &roomy, 1 << 20, true, false},
+		{"one on a full disk", nil, &full, 0, false, false},
+		{"a retry on a full disk", []string{"ONCE", id}, &full, 0, true, false},
 	} {
-		cmd, err := parse(strings.Fields(step.line))
-		n.check(err)
-		c := n.prepare(cmd.AppendPayload(nil))
-		c.Turn, c.Backups, c.DiskNeed, c.Unapplied = step.turn, step.backups, step.diskNeed, 1
+		c := n.prepare(requestFor(append(step.args, "ZINCRBY", "board", "1", "ann")...).Payload)
+		c.Backups, c.DiskNeed = step.backups, step.diskNeed
 		n.onCore(func() {
-			if admitted := n.engine.Admit(testPartition, c, n.now, new(call.Reply)); admitted != step.admitted || (c.Grant != nil) != step.grant {
-				t.Errorf("%s: admitted %t, with grant %x", step.why, admitted, c.Grant)
+			if admitted := n.engine.Admit(testPartition, c, n.now, new(call.Reply)); admitted != step.admitted || c.HadRoom != step.hadRoom {
+				t.Errorf("%s: admitted %t, with room %t", step.why, admitted, c.HadRoom)
+			}
+		})
+	}
+}
+
+func TestOnlyAFreshIDIsAdmittedByItself(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.expect("SET k v", "+OK")
+	for id, want := range map[string]bool{
+		fmt.Sprint(n.now, "-a"): true, fmt.Sprint(n.now-1000, "-a"): true,
+		fmt.Sprint(n.now+3_600_000, "-a"): false, fmt.Sprint(n.now-60_000, "-a"): false, "keep-60-a": false, "nonsense": false,
+	} {
+		n.onCore(func() {
+			if got := n.engine.AdmitsID(testPartition, []byte(id), n.now); got != want {
+				t.Errorf("%s: got %t", id, got)
 			}
 		})
 	}

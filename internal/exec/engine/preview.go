@@ -2,6 +2,7 @@ package engine
 
 import (
 	"lanternfall.example/tallow/internal/base/prefetch"
+	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -35,7 +36,12 @@ func (e *Engine) Preview(calls []call.Previewed) {
 			e.addAccess(next, &c.Commands[i])
 		}
 		if c.Committed && c.RequestID != nil && c.Step == nil {
-			e.store.RequestIndex().Prefetch(c.ID.Time, *digestOf(c))
+			digestOf(c)
+		}
+	}
+	for _, next := range calls { // in a loop of its own, since each waits for memory
+		if next.Committed && next.IDDigest != (idtable.Digest{}) {
+			e.store.RequestIndex().Prefetch(next.ID.Time, next.IDDigest)
 		}
 	}
 	e.store.Preview(e.accesses)

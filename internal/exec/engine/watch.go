@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
@@ -97,17 +98,22 @@ func lifetimeOf(key *values.Key) lifetime {
 func (x *execution) runWrite(cmd *command.Command) {
 	tx := x.scope.Tx
 	x.lifetimes = values.Grow(tx, x.lifetimes[:0], cmd.KeyCount())
-	for name := range cmd.Keys() {
-		x.lifetimes = append(x.lifetimes, lifetimeOf(tx.Key(name)))
+	var first *values.Key // which is most often the only one
+	for i := range cmd.KeyCount() {
+		key := tx.Key(cmd.KeyAt(i))
+		first, x.lifetimes = cmp.Or(first, key), append(x.lifetimes, lifetimeOf(key))
 	}
 	if cmd.Spec.Is(command.PerPartition) {
 		x.noteFlush()
 	}
 	x.runner.Run(&x.scope, cmd, &x.out)
 	for i, before := range x.lifetimes {
-		name := cmd.KeyAt(i)
-		if now := lifetimeOf(tx.Key(name)); now != before && now != lasting {
-			x.noteDeparture(name)
+		key := first
+		if i > 0 {
+			key = tx.Key(cmd.KeyAt(i))
+		}
+		if now := lifetimeOf(key); now != before && now != lasting {
+			x.noteDeparture(cmd.KeyAt(i))
 		}
 	}
 }
