@@ -52,7 +52,7 @@ type Host struct {
 	unsentTraces []*stages.Trace
 	spareFlows   fifo.Queue[*flow]
 	calls        call.Pool
-	upcoming     []call.Previewed             // gathers what the Machine is shown next
+	upcoming     []call.Previewed            // gathers what the Machine is shown next
 	bundle       [openedCalls]call.Committed // working memory of applyBundle
 }
 
