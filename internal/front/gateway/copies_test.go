@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -87,6 +88,7 @@ func TestCopies(t *testing.T) {
 	relaying := startCopying(t, cluster, 0, "")
 
 	t.Run("give the primary's bytes through every change of their key", func(t *testing.T) {
+		t.Parallel()
 		first := startCopying(t, cluster, room, "", "b")
 		second := startCopying(t, cluster, room, first.address, "b")
 		primary := connect(t, relaying.address)
@@ -140,13 +142,14 @@ func TestCopies(t *testing.T) {
 	})
 
 	t.Run("keep a connection's order", func(t *testing.T) {
+		t.Parallel()
 		g := startCopying(t, cluster, room, "", "order")
 		u, random := connect(t, g.address), rand.New(rand.NewPCG(1, 1))
-		u.fillBoard("order", 5000)
+		u.fillBoard("order", 2500)
 		u.script("ZADD order 0 me => :1")
 		g.fromCopy(u, "ZCARD order")
 		score := 0
-		for goal := g.count("copy_reads_total") + 500; g.count("copy_reads_total") < goal && !t.Failed(); {
+		for goal := g.count("copy_reads_total") + 200; (g.count("copy_reads_total") < goal || g.count("copy_relayed_reads_total") < 20) && !t.Failed(); {
 			var lines []string
 			for range 1 + random.IntN(12) {
 				switch random.IntN(8) {
@@ -164,10 +167,11 @@ func TestCopies(t *testing.T) {
 			}
 			u.script(lines...)
 		}
-		u.script("ZCARD order => :5001", "DEL order elsewhere => :2", "ZCARD order => :0")
+		u.script("ZCARD order => :2501", "DEL order elsewhere => :2", "ZCARD order => :0")
 	})
 
 	t.Run("obey the user's permissions", func(t *testing.T) {
+		t.Parallel()
 		g := startCopying(t, cluster, room, "", "secret")
 		u := connect(t, g.address)
 		u.script("ZADD secret 1 m => :1", "ACL SETUSER guest on >pw ~public +@all => +OK", "ACL SETUSER ranker on >pw ~* +zrank => +OK")
@@ -179,7 +183,18 @@ func TestCopies(t *testing.T) {
 		}
 	})
 
+	t.Run("are made of a key that is hot", func(t *testing.T) {
+		t.Parallel()
+		g := startCopying(t, cluster, room, "")
+		u := connect(t, g.address)
+		u.fillBoard("hot", 1000)
+		for g.count("copy_reads_total") == 0 && !t.Failed() {
+			u.script(slices.Repeat([]string{"ZCARD hot => :1000"}, 1000)...)
+		}
+	})
+
 	t.Run("stay within their memory", func(t *testing.T) {
+		t.Parallel()
 		connect(t, relaying.address).fillBoard("large", 2000)
 		g := startCopying(t, cluster, 2<<20, "", "large")
 		testcluster.Eventually(t, func() error {
@@ -196,6 +211,7 @@ func TestCopies(t *testing.T) {
 	})
 
 	t.Run("are fed only by lone, valid commands", func(t *testing.T) {
+		t.Parallel()
 		connect(t, relaying.address).script("MULTI => +OK", "ZADD w 1 m => +QUEUED", "ZCHANGES w 0 => -ERR...", "EXEC => -EXECABORT...", "STRICT ZCHANGES w 0 => -ERR...",
 			"ZCHANGES w x => -ERR...", "ZPAGE w 5 5 0 => -ERR...", "ZPAGE w 0 4294967297 0 => -ERR...")
 	})

@@ -131,26 +131,34 @@ func (a *applier) review() {
 	a.mutex.Unlock()
 	if a.wish.Load().RingOnly {
 		a.board.Clear()
+		a.noRoom.Store(nil)
 	}
 	if !a.charge(a.board.Bytes()) {
 		a.board.Clear()
 	}
 }
 
-// charge has the copy count for its ring and some more memory. If that is too much for the Keeper, it counts only for the ring, and says why.
-func (a *applier) charge(bytes int64) (fits bool) {
+// charge has the copy count for its ring and some memory for members. If that is too much for the Keeper, it counts only for the ring, and says why.
+// Only a copy with members sets its ring's whole room aside, or one that has no chance could crowd out another.
+func (a *applier) charge(members int64) (fits bool) {
 	a.mutex.Lock()
-	ring := int64(max(a.follower.RingBytes(), copies.RingBytes(a.follower.State())))
+	ring, wanted := int64(a.follower.RingBytes()), members+int64(copies.RingBytes(a.follower.State()))
 	a.mutex.Unlock()
 	inUse, room := a.keeper.config.InUse, a.keeper.config.Memory()
-	total := inUse.Add(ring + bytes - a.charged.Swap(ring+bytes))
-	if bytes == 0 || total <= room {
-		return true
+	a.keeper.charging.Lock()
+	left := room - inUse.Load() + a.charged.Load()
+	charge := ring
+	if fits = members > 0 && wanted <= left; fits {
+		charge = wanted
 	}
-	inUse.Add(ring - a.charged.Swap(ring))
-	a.setObstacle(fmt.Errorf("it needs %s of memory, and %s is left for copies",
-		humanize.IBytes(uint64(ring+bytes)), humanize.IBytes(uint64(max(room-total+ring+bytes, 0)))))
-	return false
+	inUse.Add(charge - a.charged.Swap(charge))
+	a.keeper.charging.Unlock()
+	if fits {
+		a.noRoom.Store(nil)
+	} else if members > 0 {
+		a.noRoom.Store(new(fmt.Errorf("it needs %s of memory, and %s is left for copies", humanize.IBytes(uint64(wanted)), humanize.IBytes(uint64(max(left, 0))))))
+	}
+	return fits || members == 0
 }
 
 // close relays every read, in order, before any that comes later.

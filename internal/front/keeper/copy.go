@@ -49,10 +49,11 @@ type Copy struct {
 	// coldFor counts windows, under the Keeper's mutex.
 	coldFor int
 
-	// isFollowing says that pulls are getting through. The applier sets the other three.
+	// isFollowing says that pulls are getting through. The applier sets the others.
 	isFollowing, hasBeenExact atomic.Bool
 	phase                     atomic.Uint32
 	charged                   atomic.Int64
+	noRoom                    atomic.Pointer[error]
 
 	wakePuller, wakeApplier chan struct{}
 	// tasks has what the tender wants done on the applier.
@@ -64,7 +65,8 @@ type Copy struct {
 	queue       []batch
 	queuedBytes int
 	isClosed    bool
-	obstacle    error
+	// obstacle is why pulls don't help, if that will last.
+	obstacle error
 }
 
 func (k *Keeper) startCopy(key string, wish Wish, pinned bool) *Copy {
@@ -123,10 +125,4 @@ func (c *Copy) enqueue(pull *changes.Pull, reads []Read) {
 		c.queuedBytes += len(pull.List)
 	}
 	wake(c.wakeApplier)
-}
-
-func (c *Copy) setObstacle(obstacle error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.obstacle = obstacle
 }

@@ -71,6 +71,9 @@ type Keeper struct {
 	// byKey is replaced, never changed.
 	byKey atomic.Pointer[map[string]*Copy]
 
+	// charging is held while a copy takes memory.
+	charging sync.Mutex
+
 	mutex   sync.Mutex
 	samples map[string]int
 	shunned map[string]time.Duration // until when

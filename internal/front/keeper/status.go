@@ -22,9 +22,12 @@ func (c *Copy) status() Status {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	wish := *c.wish.Load()
-	ready := c.serves(wish.RingOnly)
+	ready, obstacle := c.serves(wish.RingOnly), c.obstacle
+	if noRoom := c.noRoom.Load(); obstacle == nil && noRoom != nil {
+		obstacle = *noRoom
+	}
 	return Status{
-		Key: c.key, Wish: wish, Phase: c.currentPhase(), Ready: ready, HasBeenReady: ready || c.hasBeenExact.Load(), Obstacle: c.obstacle,
+		Key: c.key, Wish: wish, Phase: c.currentPhase(), Ready: ready, HasBeenReady: ready || c.hasBeenExact.Load(), Obstacle: obstacle,
 		Members: c.follower.State().Members, Bytes: c.charged.Load(),
 	}
 }

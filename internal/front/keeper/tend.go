@@ -54,7 +54,6 @@ func (t *tender) fill() {
 	if t.onApplier(func(a *applier) { wanted = a.hasRoomToFill() }); !wanted {
 		return
 	}
-	t.setObstacle(nil)
 	filler := strconv.FormatUint(rand.Uint64()|1, 10)
 	turn := &pager{copy: t.Copy, filler: filler, phase: copies.Empty}
 	defer turn.Close()

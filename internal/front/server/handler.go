@@ -49,6 +49,7 @@ func (h *handler) IsElsewhere(partition clustermap.PartitionID) bool {
 }
 
 func (h *handler) Run(op *conn.Call, parsed *command.Command) {
+	op.Patient = op.Patient || parsed.Spec == command.ZChanges // if a pull were shed, all the reads that wait for it would come instead
 	switch {
 	case parsed.HasKey && !parsed.Spec.Is(command.Local) && h.runsAtEdge(op, parsed):
 	case parsed.Spec.Is(command.PerPartition):

@@ -1,0 +1,89 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"testing"
+
+	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/proto/call"
+)
+
+// cutOff returns a Keeper that reaches no node.
+func cutOff(t *testing.T) *Keeper {
+	cluster, err := driver.New(driver.Options{Seeds: []string{"127.0.0.1:1"}, Dial: func(context.Context, string, string) (net.Conn, error) {
+		return nil, errors.New("cut off")
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	k := New(Config{Cluster: cluster, Memory: func() int64 { return 1 << 30 }, Logger: slog.New(slog.DiscardHandler)})
+	t.Cleanup(func() { k.Close(); _ = cluster.Close() })
+	return k
+}
+
+func TestOnlyHotKeysAreCopiedAndOnlyWhileWarm(t *testing.T) {
+	k := cutOff(t)
+	expect := func(want ...string) {
+		t.Helper()
+		var got []string
+		for _, status := range k.Status() {
+			got = append(got, status.Key)
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("the copies are %q, want %q", got, want)
+		}
+	}
+	sample := func(key string, count int) {
+		for range count {
+			k.sample([]byte(key))
+		}
+	}
+	k.Keep("asked for", Wish{})
+	for sample("lukewarm", hotSamples-1); k.all()["hot"] == nil; { // a window may end meanwhile
+		sample("hot", hotSamples)
+	}
+	for range 2 * coldWindows {
+		sample("hot", warmSamples)
+		k.endWindow()
+	}
+	expect("asked for", "hot")
+	for range coldWindows {
+		sample("hot", warmSamples-1)
+		k.endWindow()
+	}
+	expect("asked for")
+	k.Drop("asked for")
+	expect()
+}
+
+// A relayer fails a test for any read that a copy answers.
+type relayer struct {
+	t       *testing.T
+	relayed chan *call.Request
+}
+
+func (r relayer) Answered(*call.Request)      { r.t.Error("a copy that is cut off has answered") }
+func (r relayer) Relay(request *call.Request) { r.relayed <- request }
+func (relayer) IsRelaying() bool              { return false }
+
+func TestReadsAreRelayedInOrderWhenNoPullReturnsOrTheCopyEnds(t *testing.T) {
+	k, requests := cutOff(t), make([]call.Request, 200)
+	k.Keep("board", Wish{})
+	held, reader := k.all()["board"], relayer{t, make(chan *call.Request, len(requests))}
+	for _, half := range [][]call.Request{requests[:100], requests[100:]} {
+		for i := range half {
+			if held.Submit(Read{Request: &half[i], Reader: reader}); &half[i] == &requests[150] {
+				k.Drop("board")
+			}
+		}
+		for i := range half {
+			if <-reader.relayed != &half[i] {
+				t.Fatalf("read %d is out of order", i)
+			}
+		}
+	}
+}
