@@ -72,13 +72,14 @@ func (b *Board) Set() *zset.SortedSet {
 
 // Bytes returns the memory that the board takes, or will once it is filled.
 func (b *Board) Bytes() int64 {
-	switch {
-	case b.phase == Empty:
+	switch b.phase {
+	case Empty:
 		return 0
-	case b.phase == Exact:
+	case Exact:
 		return int64(b.set.Bytes())
+	default:
+		return FillBytes(b.latest)
 	}
-	return FillBytes(b.latest)
 }
 
 // Take takes each pull that the Follower has accepted, in order. An error says why the board has just become Empty.

@@ -166,3 +166,16 @@ func BenchmarkBoard(b *testing.B) {
 	b.ReportMetric(float64(built)/members, "built-B/member")
 	b.ReportMetric(float64(board.Bytes())/members, "later-B/member")
 }
+
+func TestLaneStaysDivertedUntilItIsEmpty(t *testing.T) {
+	var lane Lane
+	lane.Enter()
+	lane.Enter()
+	lane.Divert()
+	if lane.Leave(); lane.IsOpen() || !lane.IsDiverted() {
+		t.Fatal("the second read may be answered from an older state than the first")
+	}
+	if lane.Leave(); !lane.IsOpen() || lane.IsDiverted() {
+		t.Fatal("the lane stays diverted for good")
+	}
+}

@@ -52,7 +52,7 @@ func NewCopyMirror() *Mirror { return new(Store).NewMirror() }
 func (m *Mirror) ShowCopy(name []byte, set *zset.SortedSet, copied changes.State) {
 	const generation = 1
 	state := records.State{LastGeneration: math.MaxInt64}
-	state.Settings.Level = copied.Level
+	state.Settings.Level, state.Settings.CallBytes = copied.Level, mebibyte // below any node's, so what a node would refuse is left to it
 	m.records.ShowState(0, &state)
 	l := &m.store.lookup
 	l.recordKey, l.header, l.cacheVersion = state.Area.HeaderKey(l.recordKey[:0], name), header{}, m.store.CacheVersion()

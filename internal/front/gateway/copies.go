@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 
 	"lanternfall.example/tallow/internal/base/stages"
 	"lanternfall.example/tallow/internal/client/driver"
@@ -39,26 +38,18 @@ func (g *gateway) keepCopies(config Config) {
 // A copyReader is one connection's side of it. It implements keeper.Reader.
 type copyReader struct {
 	handler *handler
-	// relaying counts the reads that a copy has handed back, until their replies come.
-	relaying atomic.Int32
-}
-
-// findCopy returns the copy that is to answer a command, or nil. While one read is relayed, so are those behind it.
-func (r *copyReader) findCopy(parsed *command.Command) *keeper.Copy {
-	if held := r.handler.gateway.copies.Find(parsed); held != nil && !r.IsRelaying() {
-		return held
-	}
-	return nil
+	copies.Lane
 }
 
 // run reports whether it has taken care of a command. If not, that has not been started.
 func (r *copyReader) run(op *conn.Call, parsed *command.Command, slot clustermap.Slot) bool {
-	h, held := r.handler, r.findCopy(parsed)
+	h := r.handler
+	held := h.gateway.copies.Find(parsed)
 	if parsed.Spec == command.ZPage && string(parsed.Args[4]) != copies.Auditor && (held == nil || !h.gateway.copies.turns.Admits(parsed, h.conn.Now())) {
 		op.Refuse(copies.ErrBusy.Error()) // a backup has more time for a fill than the primary
 		return true
 	}
-	if held == nil {
+	if held == nil || !r.IsOpen() {
 		return false
 	}
 	read, way := keeper.Read{Request: &op.Request, Reader: r, IsPull: parsed.Spec == command.ZChanges}, pipeline.Way(2*held.Number)
@@ -80,6 +71,7 @@ func (r *copyReader) run(op *conn.Call, parsed *command.Command, slot clustermap
 	if op.Admit(slot, slot.Partition(count)) != command.NotRefused {
 		return true
 	}
+	r.Enter()
 	op.Payload = parsed.AppendPayload(op.Payload)
 	if op.Start(len(op.Payload), false); op.Pass(parsed.Spec.Is(command.Brief)) {
 		held.Submit(read)
@@ -88,6 +80,7 @@ func (r *copyReader) run(op *conn.Call, parsed *command.Command, slot clustermap
 	waiting := read
 	op.Resume = func(refusal error) {
 		if refusal != nil {
+			r.Leave()
 			h.relay(op).Receive(nil, refusal)
 		} else {
 			held.Submit(waiting)
@@ -97,25 +90,23 @@ func (r *copyReader) run(op *conn.Call, parsed *command.Command, slot clustermap
 }
 
 // holds reports whether a call may be waiting for a copy. That answers or relays it within copies.Patience.
-func (r *copyReader) holds(op *conn.Call) bool { return op.Way() != 0 && !r.IsRelaying() }
+func (r *copyReader) holds(op *conn.Call) bool { return op.Way() != 0 && !r.IsDiverted() }
 
 // Answered implements keeper.Reader.
-func (*copyReader) Answered(request *call.Request) {
+func (r *copyReader) Answered(request *call.Request) {
+	r.Leave()
 	request.Owner.(*conn.Call).Finish(request.Reply.Body)
 }
-
-// IsRelaying implements keeper.Reader.
-func (r *copyReader) IsRelaying() bool { return r.relaying.Load() > 0 }
 
 // Relay implements keeper.Reader.
 func (r *copyReader) Relay(request *call.Request) {
 	h, op := r.handler, request.Owner.(*conn.Call)
-	r.relaying.Add(1)
+	r.Divert()
 	h.conn.Post(func() {
 		op.Trace.Enter(stages.Nodes)
 		relay := h.relay(op)
 		done := driver.Callback(func(reply driver.Reply, err error) {
-			r.relaying.Add(-1)
+			r.Leave()
 			relay.Receive(reply, err)
 		})
 		var decoded command.Call

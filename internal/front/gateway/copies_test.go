@@ -79,8 +79,11 @@ var boardReads = []string{
 	"ZCARD b", "ZSCORE b p7", "ZSCORE b nobody", "ZMSCORE b p1 nobody p99", "ZRANK b p50 WITHSCORE", "ZREVRANK b p50", "ZCOUNT b (3 +inf",
 	"ZLEXCOUNT b - +", "ZRANGE b 0 9 WITHSCORES", "ZREVRANGE b 0 999 WITHSCORES", "ZRANGE b (5 9 BYSCORE LIMIT 3 20", "ZRANGEBYLEX b - + LIMIT 0 3",
 	"ZREVRANGEBYSCORE b +inf 100 WITHSCORES LIMIT 0 5", "ZREVAROUND b p60 5", "ZAROUND b p60 2", "ZMREVRANK b p3 nobody", "ZSCAN b 0 COUNT 20",
-	"ZRANDMEMBER b 0", "ZRANGE b x y", "GEOPOS b p4",
+	"ZRANDMEMBER b 0", "ZRANGE b x y", "GEOPOS b p4", "GEOSEARCH b FROMLONLAT 0 0 BYRADIUS 1 km",
 }
+
+// longReads go to the primary if the board is large.
+var longReads = []string{"ZUNION 1 b WITHSCORES", "ZINTERCARD 1 b", "ZDIFF 1 b", "ZRANGE b 0 5000", "ZSCAN b 0 COUNT 4000", "ZRANDMEMBER b -100000000"}
 
 func TestCopies(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 4})
@@ -112,11 +115,23 @@ func TestCopies(t *testing.T) {
 			}
 			return nil
 		})
+		compareLong := func() {
+			u := connect(t, first.address)
+			primary.raw("HELLO 2")
+			for _, read := range longReads {
+				if got, want := u.raw(read), primary.raw(read); !bytes.Equal(got, want) {
+					t.Fatalf("%s gave %.200q, want %.200q", read, got, want)
+				}
+			}
+		}
 		compare("nothing")
 		primary.fillBoard("b", 100)
 		compare("a small set")
+		compareLong()
 		primary.fillBoard("b", 30_000)
 		primary.fillBoard("{b}other", 500)
+		compare("a large set")
+		compareLong()
 		for _, change := range []string{
 			"ZINCRBY b 1e300 p7", "ZADD b -inf p1 0.1 new", "ZREM b p50 p99", "ZPOPMAX b 3", "ZREMRANGEBYRANK b 100 199", "EXPIRE b 1000",
 			"ZREMRANGEBYRANK b 1000 -1", "RENAME {b}other b", "ZUNIONSTORE b 1 b WEIGHTS 2", "PEXPIRE b 1", "ZADD b 1 p7", "DEL b",

@@ -87,7 +87,7 @@ func (a *applier) answer(reads []Read) {
 		}
 		a.reader.Preview(requests[:len(some)])
 		for i, read := range some {
-			if read.Reader.IsRelaying() || !a.reader.Read(i, &read.Request.Reply) {
+			if read.Reader.IsDiverted() || !a.reader.Read(i, &read.Request.Reply) {
 				a.relay(read)
 				continue
 			}

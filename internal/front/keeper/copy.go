@@ -17,8 +17,8 @@ type Reader interface {
 	Answered(request *call.Request)
 	// Relay must send a request to the primary.
 	Relay(request *call.Request)
-	// IsRelaying reports whether such a request is still under way. The reads behind it must then follow it, or they could see an older state.
-	IsRelaying() bool
+	// IsDiverted is that of its [copies.Lane].
+	IsDiverted() bool
 }
 
 // A Read is a request whose Payload is a command for which Find has returned the copy.

@@ -68,7 +68,7 @@ type relayer struct {
 
 func (r relayer) Answered(*call.Request)      { r.t.Error("a copy that is cut off has answered") }
 func (r relayer) Relay(request *call.Request) { r.relayed <- request }
-func (relayer) IsRelaying() bool              { return false }
+func (relayer) IsDiverted() bool              { return false }
 
 func TestReadsAreRelayedInOrderWhenNoPullReturnsOrTheCopyEnds(t *testing.T) {
 	k, requests := cutOff(t), make([]call.Request, 200)
