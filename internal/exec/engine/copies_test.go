@@ -1,7 +1,6 @@
 package engine_test
 
 import (
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"strconv"
@@ -88,19 +87,22 @@ func TestPullsFollowEveryCommittedChange(t *testing.T) {
 	}
 }
 
-func TestBackupHasTheRingOfALargeSetBeforeAnybodyPulls(t *testing.T) {
+// A cursor from the primary must be good at a backup, which nobody has pulled from, and which has cut its bundles elsewhere.
+func TestBackupHasThePrimarysRing(t *testing.T) {
 	primary, backup := newNode(t, engine.Options{}), newNode(t, engine.Options{})
-	primary.addPlayers("b", 30_000)
-	primary.do("ZINCRBY b 1 first")
-	cursor := primary.pull("b", 0).Version
+	primary.addPlayers("{b}", 30_000)
+	var cursors []changes.Version
 	for i := range 100 {
-		primary.do(fmt.Sprintf("ZINCRBY b 1 %s", playerName(i)))
+		if primary.do("ZINCRBY {b} 1 " + playerName(i%7)); i%10 == 0 {
+			primary.do("ZREM {b} " + playerName(i) + "; STRICT LPUSH {b} x")
+		}
+		cursors = append(cursors, primary.pull("{b}", 0).Version)
 	}
-	for _, entry := range primary.log {
-		backup.apply(entry, nil)
-	}
-	got, want := backup.pull("b", cursor), primary.pull("b", cursor)
-	if got.Kind != changes.Present || got.State != want.State || string(got.List) != string(want.List) || len(got.List) == 0 {
-		t.Errorf("the backup gives %+v, and the primary %+v", got, want)
+	backup.applyInBundles(primary.log, nil)
+	for _, cursor := range cursors {
+		got, want := backup.pull("{b}", cursor), primary.pull("{b}", cursor)
+		if got.Kind != changes.Present || got.State != want.State || string(got.List) != string(want.List) {
+			t.Fatalf("the backup gives %+v, and the primary %+v", got, want)
+		}
 	}
 }
