@@ -95,7 +95,7 @@ The machine was too crowded to compare CPU time. These are the statements that `
 
 - A refusal may lie in the kernel, since its client does not read. If the server is then frozen, it can't tell whether input came before that refusal left, and takes it for new.
 - A node or gateway that resumes after a pause can start a held write before its event loop has seen the hang-up.
-- A gateway's cancel can [reach a stalled node too late](bugs/late-cancel.md).
+- A node [refuses a gateway's write that it reads too late](bugs/late-cancel.md), but a cancel can still lose the race in the cases on that page.
 - A message that the relay already has is not recalled, so it may be sent after its `UNKNOWN`, or after its client has left.
 - The portable transport can't see what TLS has buffered. It takes a full read for a sign of more input, and dates input by when it was read.
 - At a gateway, a read of streams without `BLOCK` keeps its own timeout if it spans slots, or if it is an `XREADGROUP` that no plain write precedes. A change of users and `SCRIPT FLUSH` keep theirs too. Nothing behind any of them starts meanwhile.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/front/users"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -66,7 +66,7 @@ func TestChangeThatWaitedAtAPausedServerDoesNotOutliveItsClient(t *testing.T) {
 		if err := editor.socket.(*net.TCPConn).CloseWrite(); err != nil {
 			t.Fatal(err)
 		}
-		time.Sleep(pipeline.LateWrite)
+		time.Sleep(call.LateWrite)
 		server.Resume()
 		for range 4 {
 			wantText(t, "a change whose client has left", editor.read(), "-TRYAGAIN")

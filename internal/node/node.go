@@ -70,9 +70,9 @@ type Node struct {
 	clusterMap atomic.Pointer[clustermap.Map]
 	updatedAt  atomic.Pointer[time.Time] // when the controllers last spoke
 
-	allLinks   atomic.Pointer[[]*link] // for use off the core
-	timeSet    chan struct{}           // says that the Host has taken up a new epoch of the time
-	timeAtTick atomic.Int64            // the Host's, for use off the core
+	allLinks  atomic.Pointer[[]*link] // for use off the core
+	timeSet   chan struct{}           // says that the Host has taken up a new epoch of the time
+	knowsTime atomic.Bool             // as of the last tick
 	// timeAtStart is what the Host's time was when core.started, by its present reckoning.
 	timeAtStart atomic.Int64
 

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"time"
-
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -11,8 +9,8 @@ import (
 func (n *Node) NewSpeculator() func([]*call.Request) {
 	speculator := n.engine.NewSpeculator()
 	return func(requests []*call.Request) {
-		if n.Time() != 0 {
-			speculator.Speculate(requests, n.timeAtStart.Load()+time.Since(n.started).Milliseconds())
+		if now := n.Time(); now != 0 {
+			speculator.Speculate(requests, now)
 		}
 	}
 }

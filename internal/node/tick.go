@@ -67,7 +67,7 @@ func (n *Node) tick() {
 	n.host.SetCramped(n.diskIsCramped())
 	n.host.TellCapacity(n.engine.Capacity())
 	n.engine.SetClockLead(n.host.ClockLead())
-	n.timeAtTick.Store(n.host.Now())
+	n.knowsTime.Store(n.host.Now() != 0)
 	n.sweepBlocks()
 }
 
@@ -101,5 +101,10 @@ func (n *Node) clockSkew() int64 {
 	return (time.Now().UnixMilli() - now) / 1000
 }
 
-// Time implements server.Backend.
-func (n *Node) Time() int64 { return n.timeAtTick.Load() }
+// Time implements server.Backend. It is right even just after a pause, before the core has ticked.
+func (n *Node) Time() int64 {
+	if !n.knowsTime.Load() {
+		return 0
+	}
+	return n.timeAtStart.Load() + time.Since(n.started).Milliseconds()
+}

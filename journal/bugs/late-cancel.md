@@ -1,16 +1,34 @@
 # A gateway's write starts late, since its cancel is stuck behind other writes
 
-**Open.** Release 0.4.0 does the same.
+Release 0.4.0 does the same.
 
-**How it shows.** All nodes are paused for 3 s, so there is no failover. Twenty clients each send an `INCR` to a gateway, and leave 0.2 s later. Meanwhile others send writes to the same partition.
+**How it showed.** All nodes are paused for 3 s, so there is no failover. Twenty clients each send an `INCR` to a gateway, and leave 0.2 s later. Meanwhile others send writes to the same partition.
 With 200 KB of those, none of the twenty runs. With 2 MB, all run when the nodes resume, which breaks the 0.9 s of [rule 2](../../docs/guarantees.md#without-a-request-id). A client that has sent its write again then counts it twice.
 
-**Cause.** By reading, the gateway cancels a write by a message on the connection that carried it. The node starts the write before it has read that far, and does not know its age.
+**Cause.** The gateway cancels a write by a message on the connection that carried it. The node starts the write before it has read that far, and does not know its age.
 
-| cure, judged by reasoning | why it was not built |
+**Fix.** A gateway's link carries a time, `TALLOW BY`, and the node refuses the writes that it reads after that (`driver/startby.go`, `server/startby.go`). The gateway sends again those that are still wanted.
+The time is 0.8 to 0.9 s after the write reached the gateway. One serves all writes of about that age, so a busy link sends 20 a second, and a link with only request IDs sends none.
+The gateway's estimate of a node's time can only be behind, and each `BY` is answered with a new reading. So a bad estimate costs one refusal. A node of 0.4.0 answers with an error, which is ignored.
+
+| other cure, judged by reasoning | why not |
 | --- | --- |
 | Cancel on a second connection | It races with the write, since a node that resumes reads both at once |
-| A node that has been kept from reading for 0.9 s refuses a gateway's writes until the gateway has answered a fresh ping | Needs no clocks, and the gateway resends those still wanted. It adds a message, and misses a delay in the network |
-| Each plain write carries the cluster time after which it must be confirmed | Covers the network too. It adds work to every write |
+| A node that has been kept from reading refuses writes until the gateway has answered a ping | It misses a delay in the network |
+| Go by the date in the gateway's own request ID | A resend keeps its ID, and a node can't tell that ID from a client's |
 
-**Test.** None yet.
+**Three traps.** The first version let a younger write pass a refused one of its stream, since the partition never hears of such a refusal. The connection now notes it, as it does for overload.
+A node's time off the core was that of its last tick, and so seconds old just after a pause. It is now read afresh.
+And a large write may need over 0.9 s to cross a slow link, and would be refused every time. So one of 64 KiB or more need only begin to arrive in time.
+
+**Test.** `TestWriteThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed` stalls the link before the write, and spoils its cancel.
+
+## Still open
+
+The steps of a block across slots carry no such time, so its decision can be read late. The coordinator would have to give up a refused step, where the driver now sends it again.
+
+Three narrower races remain between a write and its cancel:
+
+- The client is still there after 0.9 s, so its write is sent with another 0.9 s. It then leaves, and the node stalls for less than that. No time can close this race, since the client may leave while any message is on its way.
+- The node has read the write in time, holds it, and then stalls.
+- The node stalls in the middle of a large write.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"lanternfall.example/tallow/internal/base/broken"
+	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -65,6 +66,9 @@ func (q *partitionQueue) answer(r *request, reply Reply, err error, now instant)
 		if command.Error(code) == command.ErrIDWatchEnded {
 			q.giveUp(r, err, errOutOfTurn)
 			break
+		}
+		if command.Error(code) == turns.ErrLate {
+			q.conn.noteLate(r, now)
 		}
 		if code.Is(ErrUnavailable) {
 			q.round.unavailable = true

@@ -48,6 +48,7 @@ type conn struct {
 	releasesUntil    instant  // until when its last early reply shows that the node and a backup work
 	arriving         *request // has part of its reply here
 
+	start     startLimit
 	gatherers gatherers
 	senders   senders
 

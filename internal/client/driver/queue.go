@@ -240,6 +240,7 @@ func (q *partitionQueue) send(r *request, now instant) {
 		r.redate(q.client.ids, r.dating)
 	}
 	q.correctDate(r, now)
+	q.conn.limitStart(r, now)
 	q.conn.announceSender(r.sender, now)
 	if (r.isInDoubt() || r.resent) && r.stream != noStream && !broken.Rule("D3 a resend is not announced") {
 		q.conn.announceResend()

@@ -163,6 +163,8 @@ type origin struct {
 	neverWaits bool
 	// resent says that it repeats another client's request, which may yet take effect.
 	resent bool
+	// lateAt is zero except for a gateway's plain write (startby.go).
+	lateAt instant
 	// pop may be nil.
 	pop *ProvisionalPop
 }
@@ -186,6 +188,8 @@ type deadline struct {
 	submitted instant
 	// graceEnds is set once the context of a pop that may have run has ended (openpops.go).
 	graceEnds instant
+	// slowestTrip is how long its link has been found to take (startby.go).
+	slowestTrip time.Duration
 	// expired says that a gateway has ended its time early.
 	expired bool
 	// replyOffered says that it has a reply, which the client has agreed to take: a long one, or that of a provisional pop.

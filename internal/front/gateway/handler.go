@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/admin"
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -161,11 +162,19 @@ func (h *handler) Expire(op *conn.Call) bool {
 }
 
 func (h *handler) forward(op *conn.Call, parsed *command.Command, done driver.Receiver) {
-	stream := h.streamOf(op).ForPop(h.popOf(op))
+	stream := h.limitStart(h.streamOf(op), op).ForPop(h.popOf(op))
 	if op.Then == nil { // the reply is the client's, and not for a WATCH
 		stream = stream.InPieces()
 	}
 	stream.Forward(h.conn.Waiting(), done, parsed, op.Slot)
+}
+
+// limitStart keeps a stalled node from starting a plain write before it has heard that the client has left.
+func (h *handler) limitStart(stream driver.Caller, op *conn.Call) driver.Caller {
+	if !op.Is(pipeline.PlainWrite) {
+		return stream
+	}
+	return stream.LateIn(op.LateAt() - h.conn.Now())
 }
 
 // popOf returns nil unless a call removes data for a client without a request ID.
@@ -228,7 +237,7 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 		commands = append(commands, append(wrappers, queued.Args))
 	}
 	send := func(done driver.Receiver) {
-		h.streamOf(op).ForPop(h.popOf(op)).InPieces().SendMulti(h.conn.Waiting(), done, commands...)
+		h.limitStart(h.streamOf(op), op).ForPop(h.popOf(op)).InPieces().SendMulti(h.conn.Waiting(), done, commands...)
 	}
 	if op.Pass(false) {
 		send(h.relay(op))

@@ -103,9 +103,10 @@ func (h *handler) sendParts(s *split, wrapper [][]byte) {
 		s.values = make([]driver.Reply, whole.KeyCount())
 	}
 	s.due, s.command, s.parts = len(parts), command.Command{}, nil
+	stream := h.limitStart(h.stream, s.whole)
 	for _, part := range parts {
 		op, args := h.conn.NewPart(func(op *conn.Call) { s.take(part.Keys, op) }), whole.ArgsFor(part.Keys...)
-		h.stream.Send(s.ctx, h.startPart(op, part.Slot, sizeOf(args), s.whole.Write), wrapper, s.spec.Name, args[1:])
+		stream.Send(s.ctx, h.startPart(op, part.Slot, sizeOf(args), s.whole.Write), wrapper, s.spec.Name, args[1:])
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -75,10 +76,10 @@ func (w *world) checkHangUp() error {
 		switch {
 		case startedLate && r.kind == pop:
 			return fmt.Errorf("rule 2: a pop started without its client: %v", r)
-		case startedLate && r.kind.isPlainWrite() && r.logged.time > r.arrived.time+LateWrite:
+		case startedLate && r.kind.isPlainWrite() && r.logged.time > r.arrived.time+call.LateWrite:
 			return fmt.Errorf("rule 2: a write started late without its client: %v", r)
 		case !r.dropped:
-		case !w.hungUp.before(r.returned), !r.kind.isPlainWrite(), r.kind != pop && age < LateWrite-slack && !w.hasPaused:
+		case !w.hungUp.before(r.returned), !r.kind.isPlainWrite(), r.kind != pop && age < call.LateWrite-slack && !w.hasPaused:
 			return fmt.Errorf("rule 2: dropped without need: %v", r)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/broken"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -17,9 +18,6 @@ import (
 // second round times out as well, the input that is still unread is refused.
 
 const (
-	// LateWrite is how long after its arrival a plain write may start, once its client has left.
-	// A client that gives up sends the write again no sooner than after a second, or goes on to write newer data.
-	LateWrite = 900 * time.Millisecond
 	// poll is how often commands are looked at that are near a deadline.
 	poll = 25 * time.Millisecond
 	// shortWhile divides the timeout.
@@ -167,6 +165,9 @@ func (p *Pipeline) HangUp(now time.Duration) {
 	p.dropUnwanted()
 }
 
+// LateAt returns the time after which a plain write must not start, if its client has left.
+func (c *Command) LateAt() time.Duration { return c.earliest + call.LateWrite }
+
 // HasLeft reports whether the client has hung up, or its socket has been closed.
 func (p *Pipeline) HasLeft() bool { return p.client != present }
 
@@ -176,7 +177,7 @@ func (p *Pipeline) isUnwanted(c *Command) bool {
 	if broken.Rule("C2 a hang-up drops everything") {
 		return true
 	}
-	return p.mode != Ordered || c.Removes && !broken.Rule("C2 pops start without their client") || c.Is(Blocking) || c.Is(PlainWrite) && p.now+poll > c.earliest+LateWrite && !broken.Rule("C2 old writes start")
+	return p.mode != Ordered || c.Removes && !broken.Rule("C2 pops start without their client") || c.Is(Blocking) || c.Is(PlainWrite) && p.now+poll > c.LateAt() && !broken.Rule("C2 old writes start")
 }
 
 func (p *Pipeline) refusalAfterHangUp(c *Command) Refusal {

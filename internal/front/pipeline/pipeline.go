@@ -36,7 +36,7 @@
 //
 //   - A pipeline with a plain write is answered once it has made no progress for the timeout, which is before stock
 //     clients give up and resend.
-//   - Once its client has left, a plain write may not start later than [LateWrite] after it reached the socket.
+//   - Once its client has left, a plain write may not start later than [call.LateWrite] after it reached the socket.
 //
 // # What it does not do
 //

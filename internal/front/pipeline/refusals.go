@@ -160,7 +160,8 @@ func (p *Pipeline) noteOutcome(c *Command) {
 	case c.InRuns:
 		// The client gives up the rest of a run by itself, and the partition knows of all refusals but these.
 		// A follower's is not noted, or runs that share the connection could keep each other refused for good.
-		if c.outcome == command.Overloaded && c.state == Received && !c.Is(follower) {
+		isLate := c.outcome == command.Unavailable && c.Is(routed) && c.Is(PlainWrite|WriteWithID)
+		if (c.outcome == command.Overloaded || isLate) && c.state == Received && !c.Is(follower) {
 			p.noteIn(c, c.Partition, refusal)
 			p.anywhere = c.Number
 		}

@@ -89,6 +89,8 @@ func (h *handler) role() topology.Role {
 //   - AGAIN: the next command or block repeats one whose reply was lost. If the log has an OOM for its request ID, it gets
 //     that again, and does not run after the writes that were behind it. If it is refused, even as it is applied, so are
 //     the writes that follow it by AFTER, since its first attempt may yet arrive and run.
+//   - BY time [NOW]: later writes are refused if they are read after that time of the cluster's, unless it is 0. With NOW, what
+//     counts is when this command is read. It replies like TIME.
 //
 // Commands under way:
 //
@@ -148,6 +150,8 @@ func (h *handler) extension(op *conn.Call, parsed *command.Command) {
 	case subcommand == "again" && len(args) == 2:
 		h.conn.NoteResend()
 		op.Answer(resp.AppendOK(op.Reply.Body))
+	case subcommand == "by" && (len(args) == 3 || len(args) == 4 && command.IsWord(args[3], "now")):
+		withTag(op, args[2], func(op *conn.Call, unixMilli int64) { h.limitStart(op, unixMilli, len(args) == 4) })
 	case subcommand == "probe" && len(args) == 2:
 		h.probe = op.Number + 1
 		op.Answer(resp.AppendOK(op.Reply.Body))
@@ -196,7 +200,7 @@ func (h *handler) extension(op *conn.Call, parsed *command.Command) {
 	case subcommand == "partition" && len(args) >= 4:
 		h.runOnPartition(op, args[2], args[3:])
 	default:
-		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "PIPELINE, TAGGED, RUNS, AGAIN, PIECES, MORE, CANCEL, EXPIRE, URGE, TIME, ROUTES, WATCH, EDGES, EDGE, PARK, RELAY and PARTITION"))
+		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "PIPELINE, TAGGED, RUNS, AGAIN, BY, PIECES, MORE, CANCEL, EXPIRE, URGE, TIME, ROUTES, WATCH, EDGES, EDGE, PARK, RELAY and PARTITION"))
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/library"
-	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/front/users"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/script"
@@ -36,7 +36,7 @@ func startInDoubt(t *testing.T, config conn.Config) (f *fixture, c *testClient, 
 func (c *testClient) sendAndLinger(commands ...string) {
 	c.send(append([]string{"PING"}, commands...)...)
 	c.expect("+PONG")
-	time.Sleep(pipeline.LateWrite)
+	time.Sleep(call.LateWrite)
 }
 
 func TestOnlyPlainWritesAreRefusedEarlyInDoubt(t *testing.T) {

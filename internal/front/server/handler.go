@@ -6,6 +6,7 @@ import (
 
 	"lanternfall.example/tallow/internal/copies"
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -16,6 +17,8 @@ type handler struct {
 	conn   *conn.Conn
 	// probe is the latest command that TALLOW PROBE has announced.
 	probe uint64
+	// startBy is when the connection's writes come too late, or zero.
+	startBy time.Duration
 	// relaying is nil until the node first serves the connection as an edge.
 	relaying *relaying
 	seats    []seat
@@ -154,6 +157,8 @@ func (h *handler) routeToKey(op *conn.Call, key []byte) bool {
 	case refusal == command.Overloaded:
 		h.server.overloaded.Add(1)
 	case refusal != command.NotRefused:
+	case h.isLate(op):
+		op.Refuse(call.ErrLate.Error())
 	case op.MustShed(slot, h.isFull): // at no cost to the core
 		h.server.overloaded.Add(1)
 		op.Shed()

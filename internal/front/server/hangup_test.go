@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/front/conn"
-	"lanternfall.example/tallow/internal/front/pipeline"
+	"lanternfall.example/tallow/internal/proto/call"
 )
 
 // longWait is a pause that is well within both deadlines.
@@ -75,7 +75,7 @@ func TestWritesSentJustBeforeACloseRun(t *testing.T) {
 		time.Sleep(longWait)
 		release()
 		f.eventually("all have ended", func() bool { return f.Stats().Commands == 51 && f.Stats().BufferedBytes == 0 })
-		onTime = time.Since(began) < pipeline.LateWrite/2
+		onTime = time.Since(began) < call.LateWrite/2
 	}
 	f.eventually("every write has returned", func() bool { return f.Stats().Writes.Count == 51 })
 	f.dial().converse("GET a", `"last"`)
@@ -125,7 +125,7 @@ func TestWriteOfAClientThatHasLeftRunsButItsPopDoesNot(t *testing.T) {
 		releaseA()
 		releaseB()
 		f.eventually("the connection is gone", func() bool { return f.Stats().Connections == 0 })
-		if onTime = time.Since(began) < pipeline.LateWrite/2; onTime {
+		if onTime = time.Since(began) < call.LateWrite/2; onTime {
 			f.dial().converse("GET a", "_", "GET {a}behind", "_", "GET b", `"1"`)
 		}
 	}

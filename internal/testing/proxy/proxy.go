@@ -44,6 +44,8 @@ type Fault struct {
 	Garbles bool
 	// Stalls stops the reading of that connection for so long, and does nothing else.
 	Stalls time.Duration
+	// Until, if set, prolongs a stall until it is closed.
+	Until <-chan struct{}
 	// Times is how many requests it strikes.
 	Times int
 	// Next then takes its place.
@@ -161,7 +163,9 @@ func (s *Set) relay(client net.Conn, address string) {
 		}
 		fault := struck.Load()
 		if fault != nil && fault.Stalls > 0 {
-			time.Sleep(fault.Stalls)
+			if time.Sleep(fault.Stalls); fault.Until != nil {
+				<-fault.Until
+			}
 			struck.Store(nil)
 		}
 		if fault != nil && fault.Garbles {

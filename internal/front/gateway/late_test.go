@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/testing/proxy"
+	"lanternfall.example/tallow/internal/testing/testcluster"
+)
+
+// The link stalls with a write on it, and the node never gets as far as the cancel of that write.
+func TestWriteThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	large := strings.Repeat("x", 70<<10)
+	for name, scene := range map[string]struct {
+		commands []string
+		stays    bool
+	}{
+		"command": {commands: []string{"INCR late{command}"}},
+		"block":   {commands: []string{"MULTI", "INCR late{block}", "EXEC"}},
+		"split":   {commands: []string{"MSET late{split} 1 other 1"}},
+		"large":   {commands: []string{"SET late{large} " + large}},
+		"stays":   {commands: []string{"APPEND late{stays} a"}, stays: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			proxies, key := proxy.Start(t, cluster.Seeds()), "late{"+name+"}"
+			address := start(t, Config{
+				Cluster: driver.Options{Seeds: cluster.Seeds(), Dial: proxy.Dialer(proxies.Addresses), Timeout: time.Hour, QuietAfter: time.Hour},
+				Clients: conn.Config{PlainWriteTimeout: time.Hour},
+			})
+			u := connect(t, address)
+			u.script("DEL "+key+" => :0", "SET {"+name+"}warm "+large+" => +OK")
+			resume, cancel := make(chan struct{}), &proxy.Fault{Marker: "CANCEL", Garbles: true, Times: 1}
+			proxies.Inject(proxy.Fault{Marker: key, Stalls: call.LateWrite + 200*time.Millisecond, Until: resume, Times: 1, Next: cancel})
+			u.send(scene.commands...)
+			awaitStruck(t, proxies, 1)
+			if scene.stays {
+				time.Sleep(call.LateWrite + 200*time.Millisecond)
+				u.send("APPEND " + key + " bc") // it is read in time, but must not pass the first
+				time.Sleep(100 * time.Millisecond)
+				close(resume)
+				if got := u.read().String() + u.read().String(); got != ":1:3" {
+					t.Errorf("got %s, want :1:3", got)
+				}
+				return
+			}
+			_ = u.socket.(*net.TCPConn).CloseWrite()
+			_, _ = io.ReadAll(u.socket) // the gateway has given the write up
+			close(resume)
+			awaitStruck(t, proxies, 2)
+			time.Sleep(300 * time.Millisecond) // a write that has started has time to show
+			connect(t, address).script("EXISTS " + key + " => :0")
+		})
+	}
+}
+
+func awaitStruck(t *testing.T, proxies *proxy.Set, times int64) {
+	testcluster.Eventually(t, func() error {
+		if proxies.Spoiled.Load() < times {
+			return errors.New("the fault has not struck")
+		}
+		return nil
+	})
+}
