@@ -117,12 +117,17 @@ func (h *Host) prefetchForRequests(requests []*call.Request) {
 	}
 }
 
-// prefetchForSteps fetches what the steps of some replicas will use.
-func prefetchForSteps(replicas []*replica.Replica) {
+// Prefetch fetches what a tick will use.
+func (application) Prefetch(replicas []*replica.Replica) {
 	replica.PrefetchForLogging(replicas)
 	for _, r := range replicas {
 		prefetch.Value(partitionOf(r))
 	}
+}
+
+// prefetchForSteps fetches what the steps of some replicas will use.
+func prefetchForSteps(replicas []*replica.Replica) {
+	application{}.Prefetch(replicas)
 	for _, r := range replicas {
 		partitionOf(r).opened.Prefetch()
 		partitionOf(r).inflight.writes.Prefetch()

@@ -186,6 +186,7 @@ type testService struct {
 func (n *testNode) Open(r *Replica) Service                           { return &testService{Replica: r, node: n} }
 func (*testNode) SettingsPayload(settings clustermap.Settings) []byte { return settings.Append(nil) }
 func (*testNode) FollowsClosely(payload []byte) bool                  { return string(payload) == closeFollower }
+func (*testNode) Prefetch([]*Replica)                                 {}
 
 const closeFollower = "follows closely"
 

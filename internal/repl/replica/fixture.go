@@ -32,7 +32,7 @@ func NewBackupFixture(h *Host, entries []replog.Entry) {
 
 // AddBackup adds a follower that is being sent entries, and that either counts towards the quorum or not.
 func (f Fixture) AddBackup(counts bool) FixtureBackup {
-	added := &follower{replica: f.Replica, peer: new(peer), state: streaming, counts: counts}
+	added := &follower{releases: new(followerReleases), replica: f.Replica, peer: new(peer), state: streaming, counts: counts}
 	f.lead.followers = append(f.lead.followers, added)
 	return FixtureBackup{added}
 }

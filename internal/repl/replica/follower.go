@@ -57,7 +57,7 @@ type follower struct {
 	// earlier probe may describe the copy that was replaced, and would set off another snapshot.
 	copiedAt uint32
 
-	releases   followerReleases
+	releases   *followerReleases // apart, since most writes don't need them in the cache
 	backoff    backoff
 	progressAt time.Duration // when it was last probed or asked again, or acknowledged something new
 	// These measure its lag in time. goal was the commit point at goalAt, and levelAt is the last moment whose commits it is

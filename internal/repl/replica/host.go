@@ -78,9 +78,9 @@ type Host struct {
 	usageAt      time.Duration // when usage was last reported
 
 	tailBytes     int
-	tickets       uint64          // see NextTicket
-	incoming      message         // working memory of Receive
-	leastCapacity replog.Capacity // working memory of followersCapacity
+	tickets       uint64                 // see NextTicket
+	incoming      [prefetchBatch]message // working memory of Receive
+	leastCapacity replog.Capacity        // working memory of followersCapacity
 	stats         Stats
 }
 
@@ -193,34 +193,50 @@ func (h *Host) Receive(from clustermap.Member, frame []byte) error {
 		return err
 	}
 	h.heard(p, health)
-	ahead := in
-	for m, prefetched := &h.incoming, 0; in.Len() > 0; prefetched-- {
-		if prefetched == 0 {
-			prefetched = h.prefetchForMessages(&ahead)
+	for in.Len() > 0 {
+		messages, err := h.readBatch(&in)
+		h.prefetchForMessages(messages)
+		for i := range messages {
+			h.handle(p, &messages[i])
+			clear(messages[i].entries) // or they would keep the frame
 		}
-		if err := m.read(&in); err != nil {
+		if err != nil {
 			return err
-		}
-		switch m.kind {
-		case kindAsk:
-			p.answering.noteAsk(m.ask)
-		case kindPulse:
-			p.link.Hear(h.now, m.pulse)
-		case kindCapacity:
-			p.capacity, p.knowsCapacity = m.capacity, true
-			p.capacity.Node = h.clusterMap.Node(p.member.Node).Name
-		case kindMark:
-			p.mark = max(p.mark, m.mark)
-		case kindEcho:
-			p.asking.noteSettled(m.settled, h.now)
-			h.noteEcho(p, m.echo)
-		default:
-			if r := h.Replica(m.partition); r != nil {
-				r.receive(p, m)
-			}
 		}
 	}
 	return nil
+}
+
+// readBatch decodes the next few messages, as far as they are sound. They are valid until the next call.
+func (h *Host) readBatch(in *wire.Reader) ([]message, error) {
+	count := 0
+	for ; count < len(h.incoming) && in.Len() > 0; count++ {
+		if err := h.incoming[count].read(in); err != nil {
+			return h.incoming[:count], err
+		}
+	}
+	return h.incoming[:count], nil
+}
+
+func (h *Host) handle(p *peer, m *message) {
+	switch m.kind {
+	case kindAsk:
+		p.answering.noteAsk(m.ask)
+	case kindPulse:
+		p.link.Hear(h.now, m.pulse)
+	case kindCapacity:
+		p.capacity, p.knowsCapacity = m.capacity, true
+		p.capacity.Node = h.clusterMap.Node(p.member.Node).Name
+	case kindMark:
+		p.mark = max(p.mark, m.mark)
+	case kindEcho:
+		p.asking.noteSettled(m.settled, h.now)
+		h.noteEcho(p, m.echo)
+	default:
+		if r := h.Replica(m.partition); r != nil {
+			r.receive(p, m)
+		}
+	}
 }
 
 // Tick runs timers. It takes the machine's wall clock in Unix milliseconds, read no later
@@ -239,7 +255,7 @@ func (h *Host) Tick(wall int64, diskStalled bool) {
 	watched := h.watched[:0]
 	for i, r := range h.watched {
 		if i%prefetchBatch == 0 {
-			PrefetchForLogging(h.watched[i:min(i+prefetchBatch, len(h.watched))])
+			h.application.Prefetch(h.watched[i:min(i+prefetchBatch, len(h.watched))])
 		}
 		if r.watched = r.tick(); r.watched {
 			watched = append(watched, r)

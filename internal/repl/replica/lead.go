@@ -70,7 +70,7 @@ func (r *Replica) leadEpoch() {
 			continue
 		}
 		if p := h.needPeer(assignment.Node); l.follower(p.member) == nil {
-			f := &follower{replica: r, peer: p, since: assignment.Since, levelAt: h.now}
+			f := &follower{releases: new(followerReleases), replica: r, peer: p, since: assignment.Since, levelAt: h.now}
 			l.followers = append(l.followers, f)
 			f.probe()
 		}

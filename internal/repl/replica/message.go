@@ -237,7 +237,6 @@ func (m *message) read(in *wire.Reader) error {
 }
 
 func (m *message) readEntries(in *wire.Reader) {
-	clear(m.entries)
 	m.entries = m.entries[:0]
 	last := m.prev
 	for range in.Count() {

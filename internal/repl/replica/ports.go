@@ -77,6 +77,8 @@ type Application interface {
 	// FollowsClosely reports whether an entry is best applied together with those before it.
 	// An append that has only such entries tells the backup of no commit.
 	FollowsClosely(payload []byte) bool
+	// Prefetch has the processor fetch some replicas and their Services, which are about to be ticked.
+	Prefetch(replicas []*Replica)
 }
 
 // A Service applies one replica's entries, and answers its clients. Unlike the other ports, it may call the Replica back.

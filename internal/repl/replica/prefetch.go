@@ -1,9 +1,6 @@
 package replica
 
-import (
-	"lanternfall.example/tallow/internal/base/prefetch"
-	"lanternfall.example/tallow/internal/base/wire"
-)
+import "lanternfall.example/tallow/internal/base/prefetch"
 
 // This file has the processor fetch replicas' own state before it is used. When load is spread over
 // thousands of them, each request or message meets a cold one, and would miss the cache ten times in a row.
@@ -11,19 +8,16 @@ import (
 // prefetchBatch is how many replicas are fetched together.
 const prefetchBatch = 32
 
-// prefetchForMessages reads ahead through a frame, and returns how many messages it has covered.
-func (h *Host) prefetchForMessages(ahead *wire.Reader) (covered int) {
+// prefetchForMessages fetches the replicas of the appends and acks among some messages.
+func (h *Host) prefetchForMessages(messages []message) {
 	replicas := make([]*Replica, 0, prefetchBatch)
-	for m := &h.incoming; covered < prefetchBatch && ahead.Len() > 0; covered++ {
-		if m.read(ahead) != nil {
-			return prefetchBatch
-		}
+	for i := range messages {
+		m := &messages[i]
 		if r := h.Replica(m.partition); r != nil && (m.kind == kindAppend || m.kind == kindShownAppend || m.kind == kindAck || m.kind == kindUnreadyAck) {
 			replicas = append(replicas, r)
 		}
 	}
 	PrefetchForLogging(replicas)
-	return covered
 }
 
 // prefetchSynced fetches the first few replicas that a sync has just served, and returns how many waits that covers.

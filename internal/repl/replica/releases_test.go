@@ -30,7 +30,7 @@ func TestSuccessorWithdrawsATakeOnlyIfNoQuorumCanHaveHeardOfItsRelease(t *testin
 			r.InheritReleases()
 			r.AnnounceReleases(PopSet{UpTo: take})
 			for _, mark := range c.others {
-				f := &follower{replica: r, peer: new(peer)}
+				f := &follower{releases: new(followerReleases), replica: r, peer: new(peer)}
 				r.lead.followers = append(r.lead.followers, f)
 				f.receiveReleaseAck(releaseNote{before: mark})
 				f.receiveReleaseAck(releaseNote{before: releaseMark{r.releases.PopSet, true}})
