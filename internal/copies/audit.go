@@ -2,41 +2,62 @@ package copies
 
 import (
 	"lanternfall.example/tallow/internal/data/changes"
-	"lanternfall.example/tallow/internal/data/zset"
 )
 
-// Audit compares the board with a page that starts at a hash. Since has the changes after the page's version, from the Follower.
+// AuditAt returns the request for a page of some members to audit, given a random number.
+func (b *Board) AuditAt(random uint64, members int) changes.PageRequest {
+	request := changes.PageRequest{Count: members, Step: 1}
+	if b.phase == Exact && b.set.Len() > 0 {
+		// A page may start before the first member, or the lowest ranks would be seen less often than the others.
+		if rank := int(random%uint64(b.set.Len()+members)) - members; rank >= 0 {
+			request.After = changes.BoundAt(b.set.At(rank))
+		}
+	}
+	return request
+}
+
+// Audit compares the board with the page that starts after a bound. Since has the changes after the page's version, from the Follower.
 // It reports whether it could tell, which needs those changes to pass the board's version. An error is as for Take.
-func (b *Board) Audit(from uint64, page changes.Page, since changes.List) (isDone bool, err error) {
+func (b *Board) Audit(after changes.Bound, page changes.Page, since changes.List) (isDone bool, err error) {
 	expected, version := map[string]float64{}, page.Version
-	var item changes.Item
+	var last, item changes.Item
 	for len(page.List) > 0 {
-		if page.List.Cut(&item) != nil {
+		if page.List.Cut(&last) != nil {
 			return false, nil
 		}
-		expected[string(item.Member)] = item.Score
+		expected[string(last.Member)] = last.Score
+	}
+	first, _ := after.Place() // the board has made it
+	isWithin := func(member []byte, score float64) bool {
+		return (after == changes.Open || first.Precedes(member, score)) && !(page.IsCut && last.Precedes(member, score))
 	}
 	for version < b.version && len(since) > 0 && since.Cut(&item) == nil {
-		switch hash := uint64(zset.HashName(item.Member)); {
+		switch {
 		case item.Step > 0:
 			version += item.Step
-		case hash < from || hash >= page.To:
-		case item.Removed:
-			delete(expected, string(item.Member))
-		default:
+		case !item.Removed && isWithin(item.Member, item.Score):
 			expected[string(item.Member)] = item.Score
+		default:
+			delete(expected, string(item.Member))
 		}
 	}
 	if b.phase != Exact || version != b.version {
 		return false, nil
 	}
-	unmatched, agrees := len(expected), true
-	b.set.WalkHashes(from, page.To, func(_ uint32, member []byte, score float64) bool {
-		want, found := expected[string(member)]
-		unmatched, agrees = unmatched-1, found && want == score
-		return agrees
-	})
-	if !agrees || unmatched != 0 {
+	start, unmatched := 0, len(expected)
+	if after != changes.Open {
+		start = b.set.CountThrough(first.Member, first.Score)
+	}
+	for member, score := range b.set.Ascend(start) {
+		if !isWithin(member, score) {
+			break
+		}
+		if want, found := expected[string(member)]; !found || want != score {
+			return true, b.fail(ErrWrong)
+		}
+		unmatched--
+	}
+	if unmatched != 0 {
 		return true, b.fail(ErrWrong)
 	}
 	return true, nil

@@ -21,24 +21,23 @@ func player(dst []byte, number int) []byte { return fmt.Appendf(dst[:0], "player
 // A localPager reads a set that does not change, and adds up the time that a source would spend.
 type localPager struct {
 	set    *zset.SortedSet
-	asked  []changes.Hashes
+	asked  []changes.PageRequest
 	buffer changes.List
-	spent  *time.Duration
+	spent  time.Duration
 }
 
-func (p *localPager) Ask(hashes changes.Hashes) { p.asked = append(p.asked, hashes) }
-func (*localPager) Close()                      {}
+func (p *localPager) Ask(request changes.PageRequest) { p.asked = append(p.asked, request) }
 
 func (p *localPager) Take() (changes.Page, error) {
 	began := time.Now()
-	page := changes.PageOf(p.set, p.buffer, p.asked[0])
+	page, err := changes.PageOf(p.set, p.buffer, p.asked[0])
 	page.Version, p.buffer, p.asked = 1, page.List, p.asked[1:]
-	*p.spent += time.Since(began)
-	return page, nil
+	p.spent += time.Since(began)
+	return page, err
 }
 
 // filledBoard returns an Exact board at version 1, its source, and the time that the source and the filler have spent.
-func filledBoard(t testing.TB, members, workers int) (board *Board, source *zset.SortedSet, atSource, atFiller time.Duration) {
+func filledBoard(t testing.TB, members int) (board *Board, source *zset.SortedSet, atSource, atFiller time.Duration) {
 	state := changes.State{Version: 1, Members: int64(members), NameBytes: int64(members * len(player(nil, 0))), Level: 1}
 	source, err := zset.Build(members, 1, func(_, _ int, visit func([]byte, float64) bool) {
 		random := rand.New(rand.NewPCG(1, 1))
@@ -51,21 +50,17 @@ func filledBoard(t testing.TB, members, workers int) (board *Board, source *zset
 	board = new(Board)
 	err = errors.Join(err, board.Take(&changes.Pull{Kind: changes.Lost, State: state}))
 	number, began := board.BeginFill(), time.Now()
-	filled, fillErr := Fill(state.Members, workers, func() Pager {
-		if workers > 1 {
-			return &localPager{set: source, spent: new(time.Duration)}
-		}
-		return &localPager{set: source, spent: &atSource}
-	})
+	pager := &localPager{set: source}
+	filled, fillErr := Fill(state, pager)
 	board.EndFill(number, filled)
 	if _, replayErr := board.Replay(); errors.Join(err, fillErr, replayErr) != nil || board.Phase() != Exact {
 		t.Fatal(board.Phase(), err, fillErr, replayErr)
 	}
-	return board, source, atSource, time.Since(began) - atSource
+	return board, source, pager.spent, time.Since(began) - pager.spent
 }
 
-func TestFillBySeveralWorkersGivesTheSameSetWithinItsEstimate(t *testing.T) {
-	board, source, _, _ := filledBoard(t, 150_000, 2)
+func TestFillGivesTheSameSetWithinItsEstimate(t *testing.T) {
+	board, source, _, _ := filledBoard(t, 150_000)
 	for rank := range source.Len() {
 		got, gotScore := board.Set().At(rank)
 		if want, wantScore := source.At(rank); !slices.Equal(got, want) || gotScore != wantScore {
@@ -78,25 +73,25 @@ func TestFillBySeveralWorkersGivesTheSameSetWithinItsEstimate(t *testing.T) {
 }
 
 func TestAuditAndPullFindAWrongCopy(t *testing.T) {
-	all := changes.Hashes{To: changes.HashCount}
+	all := changes.PageRequest{Count: 1000, Step: 1}
 	for name, spoil := range map[string]func(*zset.SortedSet){
 		"a score":   func(set *zset.SortedSet) { set.Increment(player(nil, 7), 1) },
 		"a loss":    func(set *zset.SortedSet) { set.Remove(player(nil, 7)) },
 		"an extra":  func(set *zset.SortedSet) { set.Set([]byte("stranger"), 1) },
 		"a swapped": func(set *zset.SortedSet) { score, _ := set.Remove(player(nil, 7)); set.Set(player(nil, 7777), score) },
 	} {
-		board, source, _, _ := filledBoard(t, 1000, 1)
-		page := changes.PageOf(source, nil, all)
+		board, source, _, _ := filledBoard(t, 1000)
+		page, _ := changes.PageOf(source, nil, all)
 		page.Version = 1
-		if isDone, err := board.Audit(0, page, nil); !isDone || err != nil {
+		if isDone, err := board.Audit(changes.Open, page, nil); !isDone || err != nil {
 			t.Fatalf("the audit of a right copy gave %t and %v", isDone, err)
 		}
 		spoil(board.Set())
-		if _, err := board.Audit(0, page, nil); !errors.Is(err, ErrWrong) || board.Set() != nil {
+		if _, err := board.Audit(changes.Open, page, nil); !errors.Is(err, ErrWrong) || board.Set() != nil {
 			t.Errorf("the audit of %s gave %v", name, err)
 		}
 	}
-	board, _, _, _ := filledBoard(t, 1000, 1)
+	board, _, _, _ := filledBoard(t, 1000)
 	board.Set().Remove(player(nil, 7))
 	if err := board.Take(&changes.Pull{State: board.State()}); !errors.Is(err, ErrWrong) {
 		t.Errorf("a pull for a copy that lacks a member gave %v", err)
@@ -113,7 +108,7 @@ func TestTurnsServeOneFillerOfAKey(t *testing.T) {
 		{"a", "1", 0, true}, {"a", "2", 0, false}, {"b", "2", 0, true}, {"a", Auditor, 0, true},
 		{"a", "1", turnSilence - 1, true}, {"a", "2", turnSilence, false}, {"a", "2", 2 * turnSilence, true}, {"a", "1", 2 * turnSilence, false},
 	} {
-		parsed, err := command.Parse([][]byte{[]byte("zpage"), []byte(step.key), []byte("0"), []byte("1"), []byte(step.filler)})
+		parsed, err := command.Parse([][]byte{[]byte("zpage"), []byte(step.key), nil, nil, []byte(step.filler), []byte("1"), []byte("1")})
 		if err != nil || turns.Admits(&parsed, step.at) != step.admitted {
 			t.Fatalf("%+v did not hold (error: %v)", step, err)
 		}
@@ -141,7 +136,7 @@ func FuzzPullsOfAnyBytesDoNoHarm(f *testing.F) {
 
 // BenchmarkBoard times a fill once, and then changes in pulls of 64.
 func BenchmarkBoard(b *testing.B) {
-	board, _, atSource, atFiller := filledBoard(b, *benchMembers, 1)
+	board, _, atSource, atFiller := filledBoard(b, *benchMembers)
 	random, state, built := rand.New(rand.NewPCG(2, 2)), board.State(), board.Bytes()
 	var name []byte
 	var list changes.List

@@ -1,29 +1,27 @@
 package copies
 
 import (
-	"cmp"
-	"errors"
 	"slices"
-	"sync"
 
 	"lanternfall.example/tallow/internal/data/changes"
 	"lanternfall.example/tallow/internal/data/zset"
 )
 
 const (
-	// pageMembers take a source about 0.1 ms, for which its other work waits.
-	pageMembers = 2048
-	// pagesAhead keep a filler busy over a round trip of a millisecond or two.
+	// A page has about so many members or bytes. It takes a source about 0.2 ms, for which its other work waits.
+	pageMembers, pageBytes = 4096, 96 << 10
+	// pagesAhead keep a filler busy while a backup takes a few milliseconds over each read.
 	pagesAhead = 4
+	// boundsAtOnce take a source about as long as a page.
+	boundsAtOnce = 256
 )
 
-// A Pager fetches pages of one set, for one goroutine.
+// A Pager fetches pages of one set.
 type Pager interface {
 	// Ask sends a request, and does not wait.
-	Ask(hashes changes.Hashes)
+	Ask(request changes.PageRequest)
 	// Take waits for the page of the oldest request, which is valid until the next call.
 	Take() (changes.Page, error)
-	Close()
 }
 
 // Filled is a set whose parts are of different versions.
@@ -33,83 +31,87 @@ type Filled struct {
 	versions  []changes.Version
 }
 
-// Fill reads a set of about so many members, with up to so many pagers at once. It takes long, and touches no Board.
-func Fill(members int64, workers int, open func() Pager) (Filled, error) {
-	var (
-		mutex   sync.Mutex
-		parts   = map[int]*filledPart{} // the set's builder first reads a sample, which the first part then replaces
-		failure error
-	)
-	set, err := zset.Build(int(members), workers, func(part, count int, visit func([]byte, float64) bool) {
-		pager, filled := open(), &filledPart{visit: visit}
-		defer pager.Close()
-		share := changes.HashCount / uint64(count)
-		err := filled.read(pager, changes.Hashes{From: uint64(part) * share, To: uint64(part+1) * share}, HashesOf(pageMembers, members))
-		mutex.Lock()
-		defer mutex.Unlock()
-		if parts[part] = filled; !errors.Is(err, errEnough) {
-			failure = cmp.Or(failure, err)
+type filler struct {
+	pager    Pager
+	loader   *zset.Loader
+	versions []changes.Version
+	// reached is the place through which all members have been read.
+	reached changes.Bound
+}
+
+// Fill reads a set that is about as some state says. It takes long, and touches no Board.
+//
+// It goes by rank, in which order a source reads fastest and nothing needs sorting. But ranks shift, so pages lie between
+// places in the order: a member that does not change is in exactly one. A sample of members gives those bounds ahead of
+// time, so that several pages can be under way.
+func Fill(state changes.State, pager Pager) (Filled, error) {
+	f := filler{pager: pager, loader: zset.DefaultLimits.NewLoader(int(state.Members))}
+	const besideName = 8
+	step := min(max(pageBytes/(state.NameBytes/max(state.Members, 1)+besideName), 1), pageMembers)
+	for isLast := false; !isLast; {
+		pager.Ask(changes.PageRequest{After: f.reached, Count: boundsAtOnce, Step: int(step)})
+		sample, err := pager.Take()
+		if err != nil {
+			return Filled{}, err
 		}
-	})
-	if err = cmp.Or(failure, err); err != nil {
-		return Filled{}, err
-	}
-	all := Filled{set: set}
-	for _, part := range parts {
-		all.nameBytes, all.versions = all.nameBytes+part.nameBytes, append(all.versions, part.versions...)
-	}
-	slices.Sort(all.versions)
-	all.versions = slices.Compact(all.versions)
-	return all, nil
-}
-
-// HashesOf returns how many hashes have about some of a set's members.
-func HashesOf(some, members int64) uint64 {
-	return max(changes.HashCount*uint64(some)/uint64(max(members, some)), 1)
-}
-
-var errEnough = errors.New("the builder wants no more members")
-
-type filledPart struct {
-	visit     func([]byte, float64) bool
-	nameBytes int64
-	versions  []changes.Version
-}
-
-func (p *filledPart) read(pager Pager, left changes.Hashes, width uint64) error {
-	var asked []changes.Hashes
-	ask := func(hashes changes.Hashes) {
-		asked = append(asked, hashes)
-		pager.Ask(hashes)
-	}
-	for left.From < left.To || len(asked) > 0 {
-		for ; left.From < left.To && len(asked) < pagesAhead; left.From += width {
-			ask(changes.Hashes{From: left.From, To: min(left.From+width, left.To)})
+		bounds, err := sample.Bounds()
+		if isLast = !sample.IsCut; isLast {
+			bounds = append(bounds, changes.Open)
 		}
-		page, err := pager.Take()
-		if err == nil {
-			err = p.take(page)
+		for err == nil && len(bounds) > 0 {
+			bounds, err = f.read(bounds)
 		}
 		if err != nil {
-			return err
+			return Filled{}, err
 		}
-		if page.To < asked[0].To {
-			ask(changes.Hashes{From: page.To, To: asked[0].To})
-		}
-		asked = asked[1:]
 	}
-	return nil
+	slices.Sort(f.versions)
+	return Filled{f.loader.Finish(), f.loader.NameBytes, slices.Compact(f.versions)}, nil
 }
 
-func (p *filledPart) take(page changes.Page) error {
-	p.versions = append(p.versions, page.Version)
-	for item := new(changes.Item); len(page.List) > 0; {
-		if err := page.List.Cut(item); err != nil {
+// read takes the pages through some bounds. If one is cut short, it returns the bounds that are still to be reached.
+func (f *filler) read(bounds []changes.Bound) (left []changes.Bound, err error) {
+	after, asked := f.reached, 0
+	for taken := range bounds {
+		for ; asked < min(taken+pagesAhead, len(bounds)); asked++ {
+			f.pager.Ask(changes.PageRequest{After: after, Through: bounds[asked], Count: changes.MostPageMembers, Step: 1})
+			after = bounds[asked]
+		}
+		page, err := f.pager.Take()
+		if err == nil {
+			err = f.load(page)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if page.IsCut {
+			for ; asked > taken+1 && err == nil; asked-- { // those have come too early
+				_, err = f.pager.Take()
+			}
+			return bounds[taken:], err
+		}
+		f.reached = bounds[taken]
+	}
+	return nil, nil
+}
+
+func (f *filler) load(page changes.Page) error {
+	f.versions = append(f.versions, page.Version)
+	var item changes.Item
+	for room := new([zset.PrefetchBatch]zset.Increment); len(page.List) > 0; {
+		batch := room[:0]
+		for len(batch) < len(room) && len(page.List) > 0 {
+			if err := page.List.Cut(&item); err != nil {
+				return err
+			}
+			batch = append(batch, zset.Increment{Member: item.Member, Amount: item.Score})
+		}
+		if err := f.loader.Add(batch); err != nil {
 			return err
 		}
-		if p.nameBytes += int64(len(item.Member)); !p.visit(item.Member, item.Score) {
-			return errEnough
-		}
+	}
+	if page.IsCut {
+		f.reached = changes.BoundAt(item.Member, item.Score)
 	}
 	return nil
 }

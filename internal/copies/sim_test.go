@@ -227,19 +227,20 @@ func (w *world) tend(h *holder) {
 			h.fill = nil
 		}
 	case h.board.WantsFill():
-		number, members := h.board.BeginFill(), h.board.State().Members
+		number, state := h.board.BeginFill(), h.board.State()
 		h.fill, h.stopFill = iter.Pull(func(yield func(struct{}) bool) {
-			filled, err := Fill(members, 1, func() Pager { return &simulatedPager{world: w, yield: yield} })
-			if yield(struct{}{}) && err == nil {
+			filled, err := Fill(state, &simulatedPager{world: w, yield: yield})
+			if yield(struct{}{}) {
+				w.fault = errors.Join(w.fault, err)
 				h.board.EndFill(number, filled)
 			}
 		})
 	case h.board.Phase() == Exact:
-		from := w.random.Uint64N(changes.HashCount)
-		page := w.key.page(changes.Hashes{From: from, To: changes.HashCount})
+		asked := h.board.AuditAt(w.random.Uint64(), 10)
+		page := w.key.page(asked)
 		h.fill, h.stopFill = iter.Pull(func(yield func(struct{}) bool) {
 			since, _ := h.follower.Since(page.Version, 1<<20)
-			isDone, err := h.board.Audit(from, page, since)
+			isDone, err := h.board.Audit(asked.After, page, since)
 			if w.note(err); isDone {
 				w.seen["an audit"]++
 			}
@@ -250,18 +251,17 @@ func (w *world) tend(h *holder) {
 type simulatedPager struct {
 	world *world
 	yield func(struct{}) bool
-	asked []changes.Hashes
+	asked []changes.PageRequest
 }
 
-func (p *simulatedPager) Ask(hashes changes.Hashes) { p.asked = append(p.asked, hashes) }
-func (*simulatedPager) Close()                      {}
+func (p *simulatedPager) Ask(request changes.PageRequest) { p.asked = append(p.asked, request) }
 
 func (p *simulatedPager) Take() (changes.Page, error) {
 	if !p.yield(struct{}{}) {
 		return changes.Page{}, errors.New("the simulation has ended")
 	}
 	asked := p.asked[0]
-	p.asked, asked.To = p.asked[1:], min(asked.To, asked.From+changes.HashCount/3+1)
+	p.asked = p.asked[1:]
 	return p.world.key.page(asked), nil
 }
 

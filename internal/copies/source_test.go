@@ -113,23 +113,22 @@ func (s *source) pull(cursor changes.Version) changes.Pull {
 	if len(s.members) > wholeMembers {
 		return s.ring.Pull(nil, cursor, present)
 	}
-	return changes.Pull{Kind: changes.Whole, State: present, List: s.page(changes.Hashes{To: changes.HashCount}).List}
+	return changes.Pull{Kind: changes.Whole, State: present, List: s.page(changes.PageRequest{Count: wholeMembers, Step: 1}).List}
 }
 
-func (s *source) page(asked changes.Hashes) changes.Page {
-	page := changes.Page{Version: s.version(), To: asked.To}
+// page cuts each page short at a few members, and samples more of them than it is asked to.
+func (s *source) page(asked changes.PageRequest) changes.Page {
+	set := zset.NewSortedSet()
 	for _, name := range names {
-		if score, found := s.members[name]; found && asked.From <= hashOf[name] && hashOf[name] < asked.To {
-			page.List = page.List.WithScore([]byte(name), score)
+		if score, found := s.members[name]; found {
+			set.Set([]byte(name), score)
 		}
 	}
+	asked.Count, asked.Step = min(asked.Count, 3+s.random.IntN(12)), min(asked.Step, 7)
+	page, err := changes.PageOf(set, nil, asked)
+	if err != nil {
+		panic(err)
+	}
+	page.Version = s.version()
 	return page
 }
-
-var hashOf = func() map[string]uint64 {
-	hashes := map[string]uint64{}
-	for _, name := range names {
-		hashes[name] = uint64(zset.HashName([]byte(name)))
-	}
-	return hashes
-}()

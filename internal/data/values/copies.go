@@ -33,16 +33,19 @@ func (k *Key) Pull(buffer changes.List, cursor changes.Version) changes.Pull {
 	case cursor == k.version && cursor != 0:
 		return changes.Pull{Kind: changes.Present, State: present, List: buffer[:0]}
 	}
-	return changes.Pull{Kind: changes.Whole, State: present, List: k.SortedSet().Page(buffer, changes.Hashes{To: changes.HashCount}).List}
+	list := buffer[:0]
+	for member, score := range k.SortedSet().Range(0, k.count, false) {
+		list = list.WithScore(member, score)
+	}
+	return changes.Pull{Kind: changes.Whole, State: present, List: list}
 }
 
-// Page returns the members with some hashes, or the first of them, and keeps their list in buffer.
-func (s SortedSet) Page(buffer changes.List, asked changes.Hashes) changes.Page {
-	const membersPerStep = 8
-	page := changes.PageOf(s.members(), buffer, asked)
+// Page returns some members, and keeps their list in buffer.
+func (s SortedSet) Page(buffer changes.List, asked changes.PageRequest) (changes.Page, error) {
+	page, err := changes.PageOf(s.members(), buffer, asked)
 	page.Version = s.key.version
-	s.key.records.Step(min(s.Len(), len(page.List)/records.ScoreBytes) / membersPerStep)
-	return page
+	s.key.records.Step(page.Work)
+	return page, err
 }
 
 // NewCopyMirror returns a mirror of no store, for ShowCopy.

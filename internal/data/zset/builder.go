@@ -66,11 +66,16 @@ func (l *Limits) Build(count, workers int, source Source) (*SortedSet, error) {
 		x.tree.leaf(id).id = id
 		x.tree.freeLeaf(id)
 	}
+	return l.setOf(x), nil
+}
+
+// setOf gives a set that has been built the form that suits it.
+func (l *Limits) setOf(x *indexed) *SortedSet {
 	set := &SortedSet{form: x, limits: l}
 	if set.Len() <= l.PackedMembers && set.namesAreShort() {
 		set.form = &packed{data: set.AppendPacked(nil), count: set.Len()}
 	}
-	return set, nil
+	return set
 }
 
 type builder struct {

@@ -154,6 +154,32 @@ func TestBuilderMatchesModel(t *testing.T) {
 	})
 }
 
+func TestLoaderMatchesModel(t *testing.T) {
+	forEachForm(t, func(t *testing.T, limits *Limits, random *source) {
+		for _, size := range []int{0, 1, 2, 24, 25, 128, 129, 700} {
+			var m model
+			for _, n := range random.Perm(size) {
+				m = append(m, pair{random.style(n), random.score()})
+			}
+			slices.SortFunc(m, comparePairs)
+			loader := limits.NewLoader(size)
+			for i, p := range m {
+				equal(t, "Add", loader.Add([]Increment{{[]byte(p.name), p.score}}), nil)
+				if i > 0 && m[0].score < p.score && m[0].name > p.name { // it has moved up meanwhile
+					equal(t, "a repeat", loader.Add([]Increment{{[]byte(m[0].name), p.score}}), nil)
+				}
+				equal(t, "a step back", loader.Add([]Increment{{[]byte(m[0].name), m[0].score}}), ErrUnordered)
+			}
+			set := loader.Finish()
+			checkWhole(t, set, m)
+			for range 200 {
+				mutate(t, set, &m, random, 40)
+			}
+			checkWhole(t, set, m)
+		}
+	})
+}
+
 func sourceOf(pairs []pair) Source {
 	return func(part, parts int, visit func([]byte, float64) bool) {
 		for _, p := range pairs {

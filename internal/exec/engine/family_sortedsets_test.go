@@ -61,7 +61,7 @@ func init() {
 		"zmrevrank":        "{t}board NAMES",
 		"zincrtie":         "{t}board 1 x 0.5",
 		"zchanges":         "{t}board 1",
-		"zpage":            "{t}board 0 4294967296 0",
+		"zpage":            "{t}board \x03\x00 \x03\xfe\x7f 0 SIZE 1 | {t}board \x03\x00 \x03\xfe\x7f 0 SIZE 2",
 	})
 }
 

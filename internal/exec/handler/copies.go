@@ -1,8 +1,9 @@
 package handler
 
 import (
+	"math"
+
 	"lanternfall.example/tallow/internal/data/changes"
-	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -22,12 +23,15 @@ func pullChanges(c *run) {
 }
 
 func pageOfMembers(c *run) {
-	from, to := c.integer(2), c.integer(3)
-	c.require(0 <= from && from < to && to <= changes.HashCount, errOutOfRange)
+	asked := changes.PageRequest{
+		After: changes.Bound(c.args[2]), Through: changes.Bound(c.args[3]),
+		Count: atMost(c.atLeast(5, 1, errOutOfRange), math.MaxInt32), Step: atMost(c.atLeast(6, 1, errOutOfRange), math.MaxInt32),
+	}
 	c.require(c.isOnlyCopy(), errFeedsAlone)
-	if key, ok := c.key(1, values.TypeSortedSet); ok {
-		page := key.SortedSet().Page(c.scratch, changes.Hashes{From: uint64(from), To: uint64(to)})
-		c.replyInParts(page.AppendHead, page.List)
+	if board, ok := c.sortedSet(1); ok {
+		if page, err := board.Page(c.scratch, asked); c.require(err == nil, errSyntax) {
+			c.replyInParts(page.AppendHead, page.List)
+		}
 	}
 }
 

@@ -38,7 +38,7 @@ func (c *Copy) dial(address string, greeting []string) (*link, error) {
 	}
 	life, end := context.WithCancel(c.life)
 	context.AfterFunc(life, func() { _ = socket.Close() })
-	l := &link{address: address, socket: socket, replies: resp.NewReaderSize(socket, 256<<10), close: end}
+	l := &link{address: address, socket: socket, replies: resp.NewReaderSize(socket, 512<<10), close: end}
 	l.send(greeting...)
 	if _, err := l.receive(linkPatience); err != nil && !errors.As(err, new(driver.Error)) {
 		l.close()
@@ -66,11 +66,11 @@ func (l *link) receive(patience time.Duration) (driver.Reply, error) {
 	return reply, driver.Reply(reply).Err()
 }
 
-func (l *link) askPage(key string, hashes changes.Hashes, filler string) {
-	l.send(command.ZPage.Name, key, strconv.FormatUint(hashes.From, 10), strconv.FormatUint(hashes.To, 10), filler)
+func (l *link) askPage(key string, r changes.PageRequest, filler string) {
+	l.send(command.ZPage.Name, key, string(r.After), string(r.Through), filler, strconv.Itoa(r.Count), strconv.Itoa(r.Step))
 }
 
-func (l *link) takePage(asked changes.Hashes) (changes.Page, error) {
+func (l *link) takePage() (changes.Page, error) {
 	reply, err := l.receive(linkPatience)
 	if err != nil {
 		return changes.Page{}, err
@@ -79,5 +79,5 @@ func (l *link) takePage(asked changes.Hashes) (changes.Page, error) {
 	if err != nil {
 		return changes.Page{}, err
 	}
-	return changes.ParsePage(encoded, asked)
+	return changes.ParsePage(encoded)
 }

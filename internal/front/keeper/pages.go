@@ -28,15 +28,14 @@ type pager struct {
 	copy   *Copy
 	filler string
 	// phase is the one in which the board wants it.
-	phase     copies.Phase
-	preferred string
-	link      *link
-	asked     []changes.Hashes
+	phase copies.Phase
+	link  *link
+	asked []changes.PageRequest
 }
 
-func (p *pager) Ask(hashes changes.Hashes) {
-	if p.asked = append(p.asked, hashes); p.link != nil {
-		p.link.askPage(p.copy.key, hashes, p.filler)
+func (p *pager) Ask(request changes.PageRequest) {
+	if p.asked = append(p.asked, request); p.link != nil {
+		p.link.askPage(p.copy.key, request, p.filler)
 	}
 }
 
@@ -45,17 +44,16 @@ func (p *pager) Take() (changes.Page, error) {
 		if err := p.connect(); err != nil {
 			return changes.Page{}, err
 		}
-		if page, err := p.link.takePage(p.asked[0]); err == nil {
+		if page, err := p.link.takePage(); err == nil {
 			p.asked = slices.Delete(p.asked, 0, 1)
 			return page, nil
 		}
-		p.preferred = ""
-		p.Close()
+		p.close()
 	}
 	return changes.Page{}, errNoReplica
 }
 
-func (p *pager) Close() {
+func (p *pager) close() {
 	if p.link != nil {
 		p.link.close()
 		p.link = nil
@@ -92,7 +90,7 @@ func (p *pager) tryEach(withPrimary bool) (isBusy bool) {
 		replicas = replicas[1:]
 	}
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
-	for _, address := range slices.Concat([]string{p.preferred, source}, replicas) {
+	for _, address := range slices.Concat([]string{source}, replicas) {
 		if address == "" {
 			continue
 		}
@@ -107,7 +105,7 @@ func (p *pager) tryEach(withPrimary bool) (isBusy bool) {
 }
 
 func (p *pager) tryAt(address string, isReplica bool) (err error) {
-	greeting, probe := greetSource, changes.Hashes{To: 1}
+	greeting, probe := greetSource, changes.PageRequest{Count: 1, Step: 1}
 	if isReplica {
 		greeting = greetReplica
 	}
@@ -115,12 +113,12 @@ func (p *pager) tryAt(address string, isReplica bool) (err error) {
 		return err
 	}
 	p.link.askPage(p.copy.key, probe, p.filler)
-	if _, err := p.link.takePage(probe); err != nil {
-		p.Close()
+	if _, err := p.link.takePage(); err != nil {
+		p.close()
 		return err
 	}
-	for _, hashes := range p.asked {
-		p.link.askPage(p.copy.key, hashes, p.filler)
+	for _, request := range p.asked {
+		p.link.askPage(p.copy.key, request, p.filler)
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package keeper
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"strconv"
 	"time"
 
@@ -11,14 +10,12 @@ import (
 )
 
 const (
-	// An audit compares so many members in each interval: a board of 40 million in about two hours.
+	// An audit compares so many members, from a random rank on, in each interval.
 	auditMembers, tendInterval = 512, 100 * time.Millisecond
 	// auditsAtReplica is how many pages in a row come from one replica.
 	auditsAtReplica = 600
 	// mostAuditedBytes bounds the changes since a page, which the applier must look through.
 	mostAuditedBytes = 512 << 10
-	// mostFillWorkers keeps a filler from taking more than about half of its source's thread.
-	mostFillWorkers = 2
 )
 
 // A tender is the state of the goroutine that fills and audits.
@@ -27,13 +24,12 @@ type tender struct {
 	// fillAt keeps a set that is replaced again and again from being copied for more than a third of the time.
 	fillAt time.Duration
 
-	replica   *link
-	audits    int
-	auditFrom uint64
+	replica *link
+	audits  int
 }
 
 func (c *Copy) tend() {
-	t := tender{Copy: c, auditFrom: rand.Uint64N(changes.HashCount)}
+	t := tender{Copy: c}
 	for pause := copies.IdleSpacing; sleep(c.life, pause); pause = tendInterval {
 		switch phase := c.currentPhase(); {
 		case phase == copies.Exact:
@@ -54,27 +50,25 @@ func (t *tender) fill() {
 	if t.onApplier(func(a *applier) { wanted = a.hasRoomToFill() }); !wanted {
 		return
 	}
-	filler := strconv.FormatUint(rand.Uint64()|1, 10)
-	turn := &pager{copy: t.Copy, filler: filler, phase: copies.Empty}
-	defer turn.Close()
-	if turn.connect() != nil { // before the changes begin to pile up
+	pages := &pager{copy: t.Copy, filler: strconv.FormatUint(rand.Uint64()|1, 10), phase: copies.Empty}
+	defer pages.close()
+	if pages.connect() != nil { // before the changes begin to pile up
 		return
 	}
 	var number copies.FillNumber
-	var members int64
+	var state changes.State
 	t.onApplier(func(a *applier) {
 		if a.hasRoomToFill() {
-			number, members = a.board.BeginFill(), a.board.State().Members
+			number, state = a.board.BeginFill(), a.board.State()
 		}
 	})
-	if members == 0 {
+	if state.Members == 0 {
 		return
 	}
 	t.keeper.counts.fills.Add(1)
-	began, from := t.keeper.now(), turn.link.address
-	filled, err := copies.Fill(members, min(max(runtime.NumCPU()/2, 1), mostFillWorkers), func() copies.Pager {
-		return &pager{copy: t.Copy, filler: filler, phase: copies.Filling, preferred: from}
-	})
+	began, from := t.keeper.now(), pages.link.address
+	pages.phase = copies.Filling
+	filled, err := copies.Fill(state, pages)
 	t.onApplier(func(a *applier) {
 		if err == nil {
 			a.board.EndFill(number, filled)
@@ -85,14 +79,14 @@ func (t *tender) fill() {
 	})
 	took := t.keeper.now() - began
 	if t.fillAt = began + 3*took; err == nil {
-		t.keeper.config.Logger.Info("copied a sorted set", "key", t.key, "members", members, "from", from, "took", took.Round(time.Millisecond))
+		t.keeper.config.Logger.Info("copied a sorted set", "key", t.key, "members", state.Members, "from", from, "took", took.Round(time.Millisecond))
 	}
 }
 
-// audit compares the next page with a replica's. Whatever keeps it from that only puts it off.
+// audit compares a page with a replica's. Whatever keeps it from that only puts it off.
 func (t *tender) audit() {
-	asked := changes.Hashes{From: t.auditFrom}
-	asked.To = min(asked.From+copies.HashesOf(auditMembers, t.status().Members), changes.HashCount)
+	asked := changes.PageRequest{Count: 1, Step: 1}
+	t.onApplier(func(a *applier) { asked = a.board.AuditAt(rand.Uint64(), auditMembers) })
 	page, err := t.fetchAudited(asked)
 	if t.audits++; t.replica != nil && (err != nil || t.audits%auditsAtReplica == 0) {
 		t.replica.close()
@@ -105,15 +99,14 @@ func (t *tender) audit() {
 		a.mutex.Lock()
 		since, _ := a.follower.Since(page.Version, mostAuditedBytes)
 		a.mutex.Unlock()
-		isDone, err := a.board.Audit(asked.From, page, since)
+		isDone, err := a.board.Audit(asked.After, page, since)
 		if a.note(err); isDone {
 			t.keeper.counts.audits.Add(1)
-			t.auditFrom = page.To % changes.HashCount
 		}
 	})
 }
 
-func (t *tender) fetchAudited(asked changes.Hashes) (page changes.Page, err error) {
+func (t *tender) fetchAudited(asked changes.PageRequest) (page changes.Page, err error) {
 	if t.replica == nil {
 		replicas := t.keeper.cluster.Replicas(t.key)
 		if len(replicas) == 0 {
@@ -124,5 +117,5 @@ func (t *tender) fetchAudited(asked changes.Hashes) (page changes.Page, err erro
 		}
 	}
 	t.replica.askPage(t.key, asked, copies.Auditor)
-	return t.replica.takePage(asked)
+	return t.replica.takePage()
 }

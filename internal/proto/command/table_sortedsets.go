@@ -81,8 +81,8 @@ var sortedSetFamily = family{
 			"key points member tiebreak", "O(log N)", "Adds whole points to a score and keeps the smaller fraction, the tie-break."},
 		{197, "zchanges", clustermap.Level6, 3, Read | Extension | FeedsCopies | ReadsVersion | NotInScripts, oneKey, FoundElements, LoadHeader, NoMerge,
 			"key version", "O(M)", "Returns the changes since a version, in the form that a gateway's copy takes."},
-		{198, "zpage", clustermap.Level6, 5, Read | Extension | FeedsCopies | ReadsVersion | NotInScripts, oneKey, FoundElements, LoadValue, NoMerge,
-			"key from to filler", "O(M)", "Returns the members with a range of hashes, in the form that a gateway's copy takes."},
+		{198, "zpage", clustermap.Level6, 7, Read | Extension | FeedsCopies | ReadsVersion | NotInScripts, oneKey, FoundElements, LoadValue, NoMerge,
+			"key after through filler count step", "O(log N + M)", "Returns the members between two places, in the form that a gateway's copy takes."},
 	},
 }
 

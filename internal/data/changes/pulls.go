@@ -2,7 +2,6 @@ package changes
 
 import (
 	"lanternfall.example/tallow/internal/base/wire"
-	"lanternfall.example/tallow/internal/data/zset"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -66,47 +65,4 @@ func ParsePull(encoded []byte) (Pull, error) {
 		return Pull{}, wire.ErrMalformed
 	}
 	return Pull{Kind(fields[0]), State{fields[1], int64(fields[2]), int64(fields[3]), clustermap.Level(fields[4])}, list}, nil
-}
-
-// Hashes are those values of zset.HashName from From up to, but not including, To.
-type Hashes struct{ From, To uint64 }
-
-// HashCount is the To of the last hashes.
-const HashCount = 1 << 32
-
-// A page ends early once it has so many members or bytes.
-const pageMembers, pageBytes = 4096, 128 << 10
-
-// A Page is the reply to ZPAGE: the members at some version, from the first hash that was asked for up to To.
-type Page struct {
-	Version Version
-	To      uint64
-	List    List
-}
-
-// AppendHead is like that of a Pull.
-func (p *Page) AppendHead(dst []byte) []byte { return wire.AppendUint(dst, p.Version, p.To) }
-
-// ParsePage is like ParsePull.
-func ParsePage(encoded []byte, asked Hashes) (Page, error) {
-	var fields [2]uint64
-	list, ok := wire.CutUints(encoded, fields[:])
-	if !ok || fields[1] <= asked.From || fields[1] > asked.To {
-		return Page{}, wire.ErrMalformed
-	}
-	return Page{fields[0], fields[1], list}, nil
-}
-
-// PageOf returns a set's page, without its Version, and keeps the list in buffer. It never ends among members with one hash.
-func PageOf(set *zset.SortedSet, buffer List, asked Hashes) Page {
-	page, members, last := Page{To: asked.To, List: buffer[:0]}, 0, uint32(0)
-	set.WalkHashes(asked.From, asked.To, func(hash uint32, member []byte, score float64) bool {
-		if (members >= pageMembers || len(page.List) >= pageBytes) && hash != last {
-			page.To = uint64(hash)
-			return false
-		}
-		page.List, members, last = page.List.WithScore(member, score), members+1, hash
-		return true
-	})
-	return page
 }
