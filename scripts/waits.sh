@@ -52,7 +52,7 @@ summarize() {
     /^the latencies are void/ { void = " VOID" }
     /^cores at/ { cores = $0 }
     /^stages/ { print cores; print }
-    /^(generator:|errors: [^0]|WRONG|surge:|so far:|packets dropped|  +[0-9]+  ")/ { print }
+    /^(generator:|errors: [^0]|WRONG|surge:|served in|so far:|packets dropped|  +[0-9]+  ")/ { print }
     /^verified/ { verified = $0 }
     /^all / { served = $3 }
     /^not verified/ {

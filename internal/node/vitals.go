@@ -14,6 +14,7 @@ import (
 type meters struct {
 	cpu   cpuwait.Meter
 	syncs syncMeter
+	flood floodMeter
 	// The rest belongs to the core.
 	turns   time.Duration // the total length of the period's turns that had a tick
 	ticks   int
@@ -60,6 +61,7 @@ func (m *meters) observeTurn(took time.Duration) {
 // examineSelf has the Host compare this node with its peers, until ctx ends.
 func (n *Node) examineSelf(ctx context.Context) {
 	n.meters.cpu.Run(ctx, vitals.Period, func(cpu cpuwait.Reading) {
+		n.meters.flood.observe(cpu.Length, n.server.Recorder().Totals().Receives, n.cores)
 		n.OnCore(func() {
 			before := n.host.Stats().Limp
 			n.countPackets()
@@ -75,7 +77,7 @@ func (n *Node) sample(cpu cpuwait.Reading) vitals.Sample {
 	sample := vitals.Sample{
 		Length: cpu.Length, Frozen: cpu.Frozen, Ran: cpu.Ran, Queued: cpu.Queued,
 		Used: cpu.Used, Unused: time.Duration(n.cores)*cpu.Length - cpu.Used,
-		SyncWait: max(m.syncs.take(), log.SyncingFor), Logged: log.AppendedBytes - m.written,
+		SyncWait: max(m.syncs.take(), log.SyncingFor), Logged: log.AppendedBytes - m.written, Flooded: m.flood.left > 0,
 	}
 	if n.diskIsHung() {
 		sample.SyncWait = max(sample.SyncWait, stallAfter)

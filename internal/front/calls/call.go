@@ -178,6 +178,7 @@ func (op *Call) submit(payload []byte, write, given, brief bool) {
 // Start hands the call to another goroutine, which must finish it. Size is the memory that its request takes.
 func (op *Call) Start(size int, write bool) {
 	op.Begin(size, write)
+	op.Trace.Enter(stages.Nodes)
 	op.expectReply()
 }
 
@@ -188,9 +189,6 @@ func (op *Call) Begin(size int, write bool) {
 	ln.hasWritten = ln.hasWritten || write
 	if ln.worker.sampler.Pick() {
 		op.beginTrace()
-	}
-	if ln.forwarder != nil {
-		op.Trace.Enter(stages.Nodes)
 	}
 	ln.pipe.Start(&op.Command)
 	op.holdRequest(size)

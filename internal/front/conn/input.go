@@ -15,6 +15,7 @@ func (c *Conn) receive(data []byte) {
 	if c.stopped {
 		return
 	}
+	c.worker.stats.Receives.Add(1)
 	c.worker.stats.BytesIn.Add(uint64(len(data)))
 	c.received, c.lastRead = c.received+uint64(len(data)), len(data)
 	c.NoteInput(c.midRequest())

@@ -46,6 +46,7 @@ type Totals struct {
 	Evicted        uint64 // connections closed for stalling, or for idling at the connection limit
 	ProtocolErrors uint64
 	Commands       uint64
+	Receives       uint64 // reads of a socket that brought input
 	BytesIn        uint64
 	BytesOut       uint64
 
@@ -54,7 +55,7 @@ type Totals struct {
 
 // A Shard is one event loop's share of the counts.
 type Shard struct {
-	Evicted, ProtocolErrors, Commands, BytesIn, BytesOut atomic.Uint64
+	Evicted, ProtocolErrors, Commands, Receives, BytesIn, BytesOut atomic.Uint64
 	// Stages is the whole server's.
 	Stages *stages.Table
 
@@ -103,6 +104,7 @@ func (r *Recorder) Totals() Totals {
 		totals.Evicted += s.Evicted.Load()
 		totals.ProtocolErrors += s.ProtocolErrors.Load()
 		totals.Commands += s.Commands.Load()
+		totals.Receives += s.Receives.Load()
 		totals.BytesIn += s.BytesIn.Load()
 		totals.BytesOut += s.BytesOut.Load()
 		s.reads.addTo(&totals.Reads)

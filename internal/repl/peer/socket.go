@@ -34,6 +34,7 @@ type socket struct {
 
 func newSocket(tcp net.Conn) *socket {
 	descriptor, _ := tcp.(syscall.Conn).SyscallConn() // fails only for a connection that was never opened
+	_ = descriptor.Control(raw.ResendSoon)            // a machine that its clients have filled drops these packets too
 	s := &socket{Conn: tcp, raw: descriptor}
 	s.tryRead = s.readAttempt
 	return s

@@ -58,7 +58,7 @@ func (m *Monitor) Examine(now time.Duration, sample Sample, links []*Link) {
 	for i, level := range sample.levels(live, m.Crowding()) {
 		sign := Sign(i)
 		usual, known := usualLevel(live, sign)
-		limit := limits[sign]
+		limit, limped := limits[sign], m.limps[sign]
 		standsOut := level > broken.If("a node that limps is not compared with its peers", 0, limit.ratio*usual)+limit.margin
 		switch {
 		case level == unmeasured || !known || standsOut && !sample.harms(sign):
@@ -67,6 +67,10 @@ func (m *Monitor) Examine(now time.Duration, sample Sample, links []*Link) {
 			m.weigh(sign, min(sample.Length, mostPerPeriod))
 		default:
 			m.weigh(sign, -sample.Length)
+		}
+		if sample.Flooded && limit.bar == clustermap.PoorNetwork && !limped {
+			// Its clients have filled its network, and would fill the next primary's. Its peers must still be patient with it.
+			m.evidence[sign], m.limps[sign] = min(m.evidence[sign], limpingFrom-Period), false
 		}
 		if level != unmeasured {
 			m.peaks[sign], m.measuredAt[sign] = max(level, peakFading*m.peaks[sign]), now

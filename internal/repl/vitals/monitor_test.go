@@ -146,6 +146,24 @@ func TestOnlyTheOddOneLimps(t *testing.T) {
 	}
 }
 
+func TestAFloodedNetworkIsCongestedAndNoLimp(t *testing.T) {
+	for _, f := range faults {
+		c := newCluster(3)
+		odd := c.nodes[0]
+		f.strike(odd)
+		odd.sample.Flooded = true
+		c.pass(5 * time.Second)
+		if f.bar == clustermap.PoorNetwork {
+			if c.expectLimped(t, clustermap.NoBar); odd.Condition() != Congested {
+				t.Errorf("its peers are not told of its %s", f.name)
+			}
+			odd.sample.Flooded = false
+			c.pass(time.Second)
+		}
+		c.expectLimped(t, f.bar)
+	}
+}
+
 func TestLinksThatAreDownAreNoPoorNetwork(t *testing.T) {
 	for _, peers := range []int{2, 4} {
 		c := newCluster(5)

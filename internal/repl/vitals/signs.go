@@ -64,6 +64,8 @@ type Sample struct {
 	SyncWait time.Duration
 	// Logged is the bytes that the log had to write, those left from earlier periods included.
 	Logged int64
+	// Flooded says that the machine has lately had more packets than it can be trusted to carry.
+	Flooded bool
 	// Turn is how long the node itself holds a frame up, on average.
 	Turn time.Duration
 }

@@ -9,3 +9,6 @@ func Receive(socket uintptr, buffer []byte) (int, error) { return syscall.Read(i
 
 // Send writes what a non-blocking socket will take.
 func Send(socket uintptr, data []byte) (int, error) { return syscall.Write(int(socket), data) }
+
+// ResendSoon does nothing here.
+func ResendSoon(uintptr) {}

@@ -154,7 +154,7 @@ func (l *lane) follow(ctx context.Context, plan Plan, lanes int) (keptUp bool) {
 }
 
 // meterProcessor measures this process's CPU time from a moment until stop is
-// called, and the share of its cores that this comes to. Spinning does not count.
+// called, and the share of the cores at work that this comes to. Spinning does not count.
 func (s *Session) meterProcessor(from time.Time) (stop func() (used time.Duration, busy float64)) {
 	before := make(chan time.Duration, 1)
 	timer := time.AfterFunc(time.Until(from), func() { before <- s.processorTime() })
@@ -163,7 +163,11 @@ func (s *Session) meterProcessor(from time.Time) (stop func() (used time.Duratio
 			return 0, 0
 		}
 		used := max(s.processorTime()-<-before, 0)
-		return used, used.Seconds() / time.Since(from).Seconds() / float64(runtime.GOMAXPROCS(0))
+		cores := runtime.GOMAXPROCS(0)
+		if s.setup.onLoops {
+			cores = min(cores, s.setup.lanes)
+		}
+		return used, used.Seconds() / time.Since(from).Seconds() / float64(cores)
 	}
 }
 

@@ -25,6 +25,8 @@ type Breakdown struct {
 	System    float64 `json:"system"`
 	Polling   float64 `json:"polling"`
 	Core      float64 `json:"core"`
+	// Refusals counts its TRYAGAIN replies a second.
+	Refusals float64 `json:"refusals"`
 	// Typical and Slowest give the microseconds of score updates by stage, over the run's last 5 to 10 s.
 	Typical map[string]int64 `json:"typical,omitempty"`
 	Slowest map[string]int64 `json:"slowest,omitempty"`
@@ -36,6 +38,10 @@ type serverInfo map[string]map[string]string
 func (info serverInfo) number(section, field string) float64 {
 	value, _ := strconv.ParseFloat(info[section][field], 64) // a gateway or an older release lacks some
 	return value
+}
+
+func (info serverInfo) refusals() float64 {
+	return float64(parseCounts(info["Errorstats"]["errorstat_TRYAGAIN"])["count"])
 }
 
 func (s *Session) askInfo(ctx context.Context, address string) serverInfo {
@@ -79,11 +85,12 @@ func breakDown(address string, before, after serverInfo) Breakdown {
 	return Breakdown{
 		Address: address, Computing: gain("CPU", "used_cpu_user") / seconds, System: gain("CPU", "used_cpu_sys") / seconds,
 		Polling: gain("Tallow", "polling_milliseconds_total") / 1000 / seconds, Core: gain("Tallow", "core_busy_milliseconds_total") / 1000 / seconds,
-		Typical: parseStages(after["Stages"]["stages_zincrby_typical"]), Slowest: parseStages(after["Stages"]["stages_zincrby_slowest"]),
+		Refusals: (after.refusals() - before.refusals()) / seconds,
+		Typical: parseCounts(after["Stages"]["stages_zincrby_typical"]), Slowest: parseCounts(after["Stages"]["stages_zincrby_slowest"]),
 	}
 }
 
-func parseStages(field string) map[string]int64 {
+func parseCounts(field string) map[string]int64 {
 	times := map[string]int64{}
 	for part := range strings.SplitSeq(field, ",") {
 		if name, value, found := strings.Cut(part, "="); found {
@@ -94,8 +101,8 @@ func parseStages(field string) map[string]int64 {
 }
 
 func (b *Breakdown) print(w io.Writer) {
-	measure.Printf(w, "cores at %q: %.2f computing and %.2f in system calls, of which %.2f polling; its core was %.0f%% busy\n",
-		b.Address, b.Computing, b.System, b.Polling, 100*b.Core)
+	measure.Printf(w, "cores at %q: %.2f computing and %.2f in system calls, of which %.2f polling; its core was %.0f%% busy, and it refused %.0f requests a second\n",
+		b.Address, b.Computing, b.System, b.Polling, 100*b.Core, b.Refusals)
 	if len(b.Typical) == 0 {
 		return
 	}

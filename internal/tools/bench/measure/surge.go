@@ -15,6 +15,9 @@ type Surge struct {
 	// Prompt is the mean number of answers a second that came within PromptWithin, and Fewest that of the worst second.
 	Prompt int64 `json:"prompt_per_second"`
 	Fewest int64 `json:"fewest_prompt"`
+	// Served is the mean number of answers a second however late, and ServedUpdates that of score updates.
+	Served        int64 `json:"served_per_second"`
+	ServedUpdates int64 `json:"served_updates_per_second"`
 	// UsualP99 is that of score updates before the surge.
 	UsualP99 float64 `json:"usual_p99_ms"`
 	// RecoverySeconds run from the surge's end to the first second without an error in which the
@@ -35,9 +38,12 @@ func (f *Figures) Surge(from, to time.Duration) *Surge {
 		surge.Fewest = math.MaxInt64
 		for _, second := range during {
 			surge.Prompt += second.Prompt
+			surge.Served += second.ScoreUpdates.Count() + second.Others.Count()
+			surge.ServedUpdates += second.ScoreUpdates.Count()
 			surge.Fewest = min(surge.Fewest, second.Prompt)
 		}
-		surge.Prompt /= int64(len(during))
+		seconds := int64(len(during))
+		surge.Prompt, surge.Served, surge.ServedUpdates = surge.Prompt/seconds, surge.Served/seconds, surge.ServedUpdates/seconds
 	}
 	surge.RecoverySeconds = slices.IndexFunc(f.Timeline[end:], func(second *Second) bool {
 		scores := &second.ScoreUpdates
@@ -46,8 +52,9 @@ func (f *Figures) Surge(from, to time.Duration) *Surge {
 	return surge
 }
 
-// Print writes the summary as one line.
+// Print writes the summary in two lines.
 func (s *Surge) Print(w io.Writer) {
+	Printf(w, "served in the surge, however late: %d a second, of which %d score updates\n", s.Served, s.ServedUpdates)
 	Printf(w, "surge: %d answers a second within %v, and %d in the worst second; ", s.Prompt, PromptWithin, s.Fewest)
 	if s.RecoverySeconds < 0 {
 		Printf(w, "score p99 never came back to twice its %.2f ms\n", s.UsualP99)
