@@ -13,12 +13,24 @@ import (
 
 // answersAsBackup reports whether a request is better off here than at the primary.
 func (r *partition) answersAsBackup(p *pending) bool {
-	h := r.host
-	return p.AtBackup && !p.Write && r.IsReadableBackup() && h.now-p.arrived < h.tuning.Resend
+	return p.AtBackup && !p.Write && r.IsReadableBackup()
 }
 
-// dispatchAtBackup is dispatch for a read that this backup may answer.
+func (h *Host) hasWaitedLong(p *pending) bool { return h.now-p.arrived >= h.tuning.Resend }
+
+// dispatchAtBackup is dispatch for a read that this backup may answer. One that has waited long for the backup's state or data
+// goes to the primary. One that only waits its turn stays, since a backup with too many reads has a busier primary still.
 func (a *admission) dispatchAtBackup(p pending) obstacle {
+	r, h := a.replica, a.replica.host
+	why := a.startAtBackup(p)
+	if h.hasWaitedLong(&p) && (why == noReadIndex || why == notLoaded || why == noTurn && r.running != nil) {
+		h.redirect(p.Request)
+		return none
+	}
+	return why
+}
+
+func (a *admission) startAtBackup(p pending) obstacle {
 	r, h := a.replica, a.replica.host
 	switch standing := r.SeekIndex(cmp.Or(p.Index.Ticket, p.ticket)); {
 	case standing == replica.IndexAhead:

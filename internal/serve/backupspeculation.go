@@ -28,7 +28,7 @@ func (r *partition) tickIndexWaits() bool {
 func (r *partition) endIndexWaits() {
 	for r.indexWaits.Len() > 0 {
 		p, standing := r.indexWaits.Front(), replica.IndexOutOfReach
-		if r.answersAsBackup(p) {
+		if r.answersAsBackup(p) && !r.host.hasWaitedLong(p) {
 			standing = r.SeekIndex(p.ticket)
 		}
 		switch standing {

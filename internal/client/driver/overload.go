@@ -17,7 +17,7 @@ const (
 	maxBackoffDoublings = 4
 )
 
-// outageAftermath is how long after an outage retries are not rationed. Its backlog overloads
+// outageAftermath is how long after an outage no request is given up for want of budget. Its backlog overloads
 // the nodes for a while, although they can carry the load and every request can still be served.
 const outageAftermath = 15 * time.Second
 
@@ -48,24 +48,31 @@ func (b *retryBudget) spend() bool {
 func (q *partitionQueue) answerShed(r *request, refusal Error, now instant) {
 	c := q.client
 	c.stats.Overloads++
+	unpaid := r.abortCause == nil && !c.options.Patient && !r.turn.Patient && !c.retries.spend()
 	switch {
-	case r.abortCause != nil || !r.isInDoubt() && !c.options.Patient && now >= c.patientUntil && !r.turn.Patient && !c.retries.spend():
+	case r.abortCause != nil || unpaid && !r.isInDoubt() && now >= c.patientUntil:
 		q.giveUp(r, refusal, refusal)
 	case r.stream == noStream && !q.key.backsOff():
 		q.remove(r)
 		backoff := c.queueFor(backoffStream, q.partition, now)
 		backoff.conn = cmp.Or(backoff.conn, q.conn)
 		backoff.add(r, now)
-		backoff.round.shed = true
+		backoff.round.noteShed(unpaid)
 		backoff.failAttempt(r, refusal, now)
 		backoff.advance(now)
 	default:
-		q.round.shed = true
+		q.round.noteShed(unpaid)
 		q.failAttempt(r, refusal, now)
 	}
 }
 
-// backoff returns the longest wait before the next round of a queue that was shed.
+func (r *round) noteShed(unpaid bool) { r.shed, r.unpaid = true, r.unpaid || unpaid }
+
+// backoff returns the longest wait before the next round of a queue that was shed. Retries beyond the budget
+// wait longest from the start, or they would take more packets than the requests that are served.
 func (q *partitionQueue) backoff() time.Duration {
+	if q.round.unpaid {
+		return firstBackoff << maxBackoffDoublings
+	}
 	return firstBackoff << min(max(q.failures-1, 0), maxBackoffDoublings)
 }

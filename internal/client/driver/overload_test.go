@@ -112,6 +112,28 @@ func TestDoubtfulAndPatientRequestsOutlastTheBudget(t *testing.T) {
 	}
 }
 
+func TestARetryBeyondTheBudgetWaitsLongest(t *testing.T) {
+	for owed, want := range map[int]time.Duration{0: firstBackoff, savedRetries * retryPrice: firstBackoff << maxBackoffDoublings} {
+		f := newFakeCluster(t)
+		c := f.client(Options{QuietAfter: time.Hour, Timeout: time.Hour})
+		stream := c.Stream()
+		send(t, stream, "INCR", "hot")
+		send(t, stream, "INCR", "hot") // which keeps the round open
+		f.nodes[0].expect("hot")
+		f.nodes[0].expect("hot")
+		c.mu.Lock()
+		c.retries.owed = owed
+		c.noteOutage(now())
+		for _, q := range c.queues {
+			q.land(q.requests.head)
+			if q.answerShed(q.requests.head, ErrOverloaded, now()); q.backoff() != want {
+				t.Errorf("with %d owed it waits %v", owed, q.backoff())
+			}
+		}
+		c.unlock()
+	}
+}
+
 func TestPatientRequestIsRetriedThroughAnOverloadUntilItsTimeout(t *testing.T) {
 	for _, last := range []string{":1", shedReply} {
 		f := newFakeCluster(t)

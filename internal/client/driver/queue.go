@@ -98,6 +98,7 @@ type round struct {
 	served      bool // some have had their replies
 	rejected    bool // those in flight may follow one that was refused for good
 	shed        bool // some were refused for overload
+	unpaid      bool // and the budget for retries had nothing left
 	unavailable bool // some found no primary that serves
 }
 

@@ -162,7 +162,7 @@ const (
 // pushesBack reports whether a command must wait for an overload to ease, and if so pauses the connection.
 // That is for a client without request IDs. One that has them is refused instead: see [calls.Call.Shed].
 func (c *Conn) pushesBack(parsed *command.Command) bool {
-	transaction, key, hasKey := &c.session.Transaction, parsed.Key, parsed.HasKey && !parsed.Spec.Is(command.Local)
+	transaction, key, hasKey := &c.session.Transaction, parsed.Key, parsed.HasKey && !parsed.Spec.Is(command.Local|command.FeedsCopies) // a pull stands for hundreds of reads
 	next := writeTraits(parsed.Writes(), parsed.RequestID != nil, false)
 	if transaction.Open() {
 		block := transaction.Block()

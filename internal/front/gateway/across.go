@@ -45,7 +45,7 @@ func (h *handler) runAtomically(op *conn.Call, payload, firstKey []byte) {
 		return
 	}
 	op.Slot = clustermap.SlotOf(firstKey)
-	if h.shed(op, op.Slot) || !op.Span(call.Writes) {
+	if h.shed(op, op.Slot, call.Writes) || !op.Span(call.Writes) {
 		return
 	}
 	op.HoldBackLaterCommands()

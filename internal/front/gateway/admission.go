@@ -21,6 +21,10 @@ const (
 	// For waryTime after an overload they may be about a second's work. Otherwise a crowd with deep pipelines
 	// would fill the buffers whenever the gauge lapses, and its writes would time out in doubt.
 	waryTime, waryRooms, leastWary = 30 * time.Second, 40, 4096
+	// Reads that are relayed get only this part of the room, so that updates go first.
+	readsDivisor = 2
+	// staleAfter is how long a request may have waited behind its connection's earlier ones, and still be sent in an overload.
+	staleAfter = 5 * overload.UsualWait
 )
 
 // An admission follows the requests of one shard.
@@ -47,7 +51,7 @@ func newAdmission() *admission {
 // isFull reports whether a new request to a slot should be refused. A slot within
 // its fair share is not, so one that is hot or stuck costs the others nothing.
 // Connections that rest show that an overload goes on, even while their worker refuses enough to keep this queue short.
-func (a *admission) isFull(now time.Duration, slot clustermap.Slot, crowdRests bool) bool {
+func (a *admission) isFull(now time.Duration, slot clustermap.Slot, write, crowdRests bool) bool {
 	if !crowdRests && !a.wary.Load() {
 		return false
 	}
@@ -58,11 +62,24 @@ func (a *admission) isFull(now time.Duration, slot clustermap.Slot, crowdRests b
 	if !crowdRests && !a.gauge.Overloaded(now) {
 		room = max(waryRooms*a.gauge.Room(), leastWary)
 	}
-	if a.underWay <= room {
+	if a.underWay > room {
+		a.gauge.Prolong(now)
+	} else if !write && a.gauge.Overloaded(now) {
+		room /= readsDivisor
+	}
+	return a.underWay > room && int(a.bySlot[slot]) >= room/a.busySlots
+}
+
+// isStale reports whether a request whose turn has come should be refused after all. Seconds of work pile up before an
+// overload is recognised, and would otherwise keep all new requests out until they had been served, too late.
+func (r *relay) isStale(now time.Duration) bool {
+	a := r.admission
+	if now-r.arrived <= staleAfter || !a.wary.Load() {
 		return false
 	}
-	a.gauge.Prolong(now)
-	return int(a.bySlot[slot]) >= room/a.busySlots
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.gauge.Overloaded(now) && a.bySlot[r.slot] >= int32(leastUnderWay/a.busySlots)
 }
 
 func (a *admission) tick(now time.Duration) {

@@ -15,7 +15,7 @@ func offer(a *admission, senders, perMillisecond int) (refused int) {
 	for sent, now := 0, time.Duration(0); now < offerTime; now += time.Millisecond {
 		for range perMillisecond {
 			sent++
-			if a.isFull(now, 1, false) {
+			if a.isFull(now, 1, true, false) {
 				refused++
 			} else {
 				a.add(now, new(conn.Call), uint64(sent%senders), 1)
@@ -33,14 +33,33 @@ func TestTheGatewayShedsOnlyTheSlotThatACrowdOverloads(t *testing.T) {
 		t.Errorf("two bulk jobs had %d requests refused", refused)
 	}
 	a := newAdmission()
-	if refused := offer(a, 1000, 100); refused == 0 || a.underWay > 4000 || a.isFull(offerTime, 2, false) {
-		t.Errorf("%d were refused, %d are under way, and another slot is full: %v", refused, a.underWay, a.isFull(offerTime, 2, false))
+	if refused := offer(a, 1000, 100); refused == 0 || a.underWay > 4000 || a.isFull(offerTime, 2, true, false) {
+		t.Errorf("%d were refused, %d are under way, and another slot is full: %v", refused, a.underWay, a.isFull(offerTime, 2, true, false))
+	}
+}
+
+func TestTheGatewayShedsReadsFirstAndThenWhatIsStale(t *testing.T) {
+	calm, crowded := newAdmission(), newAdmission()
+	offer(calm, 2, 40)
+	offer(crowded, 1000, 100)
+	for a, isOverloaded := range map[*admission]bool{calm: false, crowded: true} {
+		for a.isFull(offerTime, 1, true, false) {
+			a.remove(a.oldest, true)
+		}
+		if a.isFull(offerTime, 1, false, false) != isOverloaded {
+			t.Errorf("overloaded: %v; with room for a write, it has room for a read: %v", isOverloaded, isOverloaded)
+		}
+		old := offerTime - 2*staleAfter
+		hot, other, fresh := a.add(old, new(conn.Call), 0, 1), a.add(old, new(conn.Call), 0, 2), a.add(offerTime, new(conn.Call), 0, 1)
+		if hot.isStale(offerTime) != isOverloaded || other.isStale(offerTime) || fresh.isStale(offerTime) {
+			t.Errorf("overloaded: %v; it takes the wrong requests for stale", isOverloaded)
+		}
 	}
 }
 
 func TestTheGatewayStaysBoundedWhileACrowdRests(t *testing.T) {
 	a := newAdmission()
-	for !a.isFull(0, 1, true) && a.underWay <= 2*leastUnderWay {
+	for !a.isFull(0, 1, true, true) && a.underWay <= 2*leastUnderWay {
 		a.add(0, new(conn.Call), 0, 1)
 	}
 	if a.underWay > 2*leastUnderWay {
@@ -54,7 +73,7 @@ func TestTheGatewayIsWaryAfterAnOverload(t *testing.T) {
 		a := newAdmission()
 		offer(a, 1000, 100)
 		now := offerTime + pause
-		for a.underWay < flood && !a.isFull(now, 1, false) {
+		for a.underWay < flood && !a.isFull(now, 1, true, false) {
 			a.add(now, new(conn.Call), 0, 1)
 		}
 		if a.underWay == flood != wantAll {

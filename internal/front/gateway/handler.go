@@ -122,7 +122,7 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 
 // start starts the call of a command to one slot, or refuses it and returns false.
 func (h *handler) start(op *conn.Call, slot clustermap.Slot, size int, write bool) bool {
-	if h.shed(op, slot) {
+	if h.shed(op, slot, write) {
 		return false
 	}
 	count := h.client.PartitionCount()
@@ -137,6 +137,9 @@ func (h *handler) start(op *conn.Call, slot clustermap.Slot, size int, write boo
 func (h *handler) wait(op *conn.Call, send func(driver.Receiver)) {
 	done := h.relay(op)
 	op.Resume = func(refusal error) {
+		if refusal == nil && !op.Patient && done.isStale(h.conn.Now()) {
+			refusal = command.ErrOverloaded
+		}
 		if refusal != nil {
 			done.Receive(nil, refusal)
 			return
@@ -247,19 +250,19 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 }
 
 // shed refuses a command for overload, with all that was sent behind it. It reports whether it did.
-func (h *handler) shed(op *conn.Call, slot clustermap.Slot) bool {
+func (h *handler) shed(op *conn.Call, slot clustermap.Slot, write bool) bool {
 	mayLoseData := op.Takes && h.conn.IsOverrun()
-	if !op.MustShed(slot, h.isFull) && !mayLoseData {
+	if !op.MustShed(slot, func(slot clustermap.Slot) bool { return h.isFull(slot, write) }) && !mayLoseData {
 		return false
 	}
 	op.Shed()
 	return true
 }
 
-func (h *handler) IsFull(key []byte) bool { return h.isFull(clustermap.SlotOf(key)) }
+func (h *handler) IsFull(key []byte) bool { return h.isFull(clustermap.SlotOf(key), true) }
 
-func (h *handler) isFull(slot clustermap.Slot) bool {
-	return h.shard.admission.isFull(h.conn.Now(), slot, h.conn.CrowdRests())
+func (h *handler) isFull(slot clustermap.Slot, write bool) bool {
+	return h.shard.admission.isFull(h.conn.Now(), slot, write, h.conn.CrowdRests())
 }
 
 func sizeOf(args [][]byte) (size int) {
@@ -281,7 +284,7 @@ type relay struct {
 }
 
 // relay returns what finishes a started call.
-func (h *handler) relay(op *conn.Call) driver.Receiver {
+func (h *handler) relay(op *conn.Call) *relay {
 	return h.shard.admission.add(h.conn.Now(), op, h.conn.Session().ID(), op.Slot)
 }
 

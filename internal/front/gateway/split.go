@@ -46,7 +46,7 @@ func (h *handler) runSplit(op *conn.Call, parsed *command.Command) {
 	switch {
 	case err != nil:
 		op.Refuse(err.Error())
-	case h.shed(op, parts[0].Slot):
+	case h.shed(op, parts[0].Slot, parsed.Writes()):
 	case !op.Span(parsed.Writes()):
 	case parsed.RequestID != nil:
 		h.claimAndSend(s, parsed.RequestID)
