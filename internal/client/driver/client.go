@@ -30,14 +30,15 @@ type Client struct {
 
 	finishing atomic.Int64 // steps under way that unlock keys
 	// life ends at Close.
-	life      context.Context
-	end       context.CancelCauseFunc
-	pops      openPops
-	throttle  throttle
-	lines     coordinator.Lines
-	pipelines pipelineLoad
-	searched  searchedScripts
-	spread    [maxSiblings]atomic.Pointer[Client] // set under mu
+	life          context.Context
+	end           context.CancelCauseFunc
+	pops          openPops
+	throttle      throttle
+	lines         coordinator.Lines
+	pipelines     pipelineLoad
+	searched      searchedScripts
+	overloadHeard *atomic.Bool                        // may be nil
+	spread        [maxSiblings]atomic.Pointer[Client] // set under mu
 
 	mu            sync.Mutex
 	closed        bool

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 )
 
@@ -43,11 +44,16 @@ func (b *retryBudget) spend() bool {
 	return true
 }
 
+// TellOfOverloads has the client set a flag whenever a node refuses it for overload. Call it before the first request.
+func (c *Client) TellOfOverloads(heard *atomic.Bool) { c.overloadHeard = heard }
+
 // answerShed retries a request that a node had no time for, or gives up on it.
 // A doubtful one is always retried, since only its stored reply can end the doubt.
 func (q *partitionQueue) answerShed(r *request, refusal Error, now instant) {
 	c := q.client
-	c.stats.Overloads++
+	if c.stats.Overloads++; c.overloadHeard != nil {
+		c.overloadHeard.Store(true)
+	}
 	unpaid := r.abortCause == nil && !c.options.Patient && !r.turn.Patient && !c.retries.spend()
 	switch {
 	case r.abortCause != nil || unpaid && !r.isInDoubt() && now >= c.patientUntil:

@@ -31,6 +31,8 @@ const (
 type admission struct {
 	// wary says whether the last tick came before waryUntil.
 	wary atomic.Bool
+	// nodeRefused is set when a node does. One of many gateways has too few clients to recognise an overload by itself.
+	nodeRefused atomic.Bool
 
 	mutex               sync.Mutex
 	gauge               overload.Gauge
@@ -86,6 +88,9 @@ func (a *admission) tick(now time.Duration) {
 	if now-a.tickedAt >= a.gauge.Wait/2 {
 		a.tickedAt = now
 		a.gauge.Tick(now, a.underWay, a.haveWaited)
+		if a.nodeRefused.Swap(false) {
+			a.gauge.Prolong(now)
+		}
 		if a.gauge.Overloaded(now) {
 			a.waryUntil = now + waryTime
 		}

@@ -57,6 +57,14 @@ func TestTheGatewayShedsReadsFirstAndThenWhatIsStale(t *testing.T) {
 	}
 }
 
+func TestTheGatewayShedsOnceANodeHas(t *testing.T) {
+	a := newAdmission()
+	a.nodeRefused.Store(true)
+	if refused := offer(a, 2, 40); refused == 0 || a.underWay > 4000 {
+		t.Errorf("%d were refused, and %d are under way", refused, a.underWay)
+	}
+}
+
 func TestTheGatewayStaysBoundedWhileACrowdRests(t *testing.T) {
 	a := newAdmission()
 	for !a.isFull(0, 1, true, true) && a.underWay <= 2*leastUnderWay {

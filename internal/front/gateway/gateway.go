@@ -167,6 +167,7 @@ func (g *gateway) shardOf(loop transport.Loop) shard {
 		}
 		for _, c := range g.shards[loop].clients {
 			c.ChargeUnsentTo(&g.unsent)
+			c.TellOfOverloads(&g.shards[loop].admission.nodeRefused)
 		}
 	}
 	return g.shards[loop]
