@@ -30,6 +30,7 @@ options:
   --generator PATH         the binary that generates load (default: built from this tree)
   --nodes N                Tallow's nodes, 3 or more (5)
   --node-flags 'FLAGS'     more flags for `tallow node`
+  --edges N                after the load, make this many of the nodes edges for the board
   --delay DURATION         delay each packet between Tallow's nodes by this, such as 500us for a round trip of 1 ms
   --delay-cores LIST       a core for that, which it keeps busy (the generator's)
   --packet-cap N           drop what each of Tallow's nodes sends and receives beyond N packets a second
@@ -62,6 +63,7 @@ tallow=
 generator=
 nodes=5
 node_flags=()
+edges=
 delay=
 delay_cores=
 packet_cap=
@@ -88,6 +90,7 @@ while [[ ${1:-} == -* ]]; do
     --generator) generator=$2 ;;
     --nodes) nodes=$2 ;;
     --node-flags) read -ra node_flags <<<"$2" ;;
+    --edges) edges=$2 ;;
     --delay) delay=$2 ;;
     --delay-cores) delay_cores=$2 ;;
     --packet-cap) packet_cap=$2 ;;
@@ -310,6 +313,7 @@ ulimit -n "$(ulimit -Hn)"
 taskset -c "$server_cores" "$generator" bench disk "$work"
 "start_${system%%-*}"
 generate load "${load[@]}"
+[[ -z $edges ]] || "$tallow" hot bench:board --edges "$edges" --controllers "$controllers" >&2
 accompany 0
 number=0
 [[ $system != tallow* ]] || failovers_at_load=$(failovers)

@@ -15,6 +15,7 @@ They need a machine of 13 and 32 cores. The last line of each rate's report has 
   MEMBERS   5000000
   EDGES     24, for the slice
   DURATION  8s
+  WARMUP    2s, or 10s for the slice, in which the first gateway fills its copy
   FLAGS     more flags for tallow bench, such as --echo
 
 For a cloud's disks and zones: scripts/waits.sh finale --delay 500us --node-flags --simulate-log-delay=1ms
@@ -24,12 +25,12 @@ TEXT
 
 case ${1:-} in
   finale)
-    system=${SYSTEM:-tallow-plain} rates=${RATES:-30000}
+    system=${SYSTEM:-tallow-plain} rates=${RATES:-30000} warmup=2s
     workload=(finale)
     layout=(--server-cores 0-7 --generator-cores 8-11 --delay-cores 12 --pin 2 --io-threads 2)
     ;;
   slice)
-    system=${SYSTEM:-tallow-gateway} rates=${RATES:-400000}
+    system=${SYSTEM:-tallow-gateway} rates=${RATES:-400000} warmup=10s
     workload=(event --slice "${EDGES:-24}")
     layout=(--nodes 3 --node-cores '0-3 4-7 8-11' --node-flags '--memory 8GiB' --gateways "${EDGES:-24}"
       --gateway-cores '12-13 14-25' --server-cores 14-25 --generator-cores 26-30 --delay-cores 31)
@@ -42,7 +43,7 @@ shift
 read -ra flags <<<"${FLAGS:-}"
 runs=()
 for rate in $rates; do
-  runs+=("${workload[@]}" --servers 3000 --rate "$rate" --warmup 2s --duration "${DURATION:-8s}" --spin --stages --no-verify "${flags[@]}" +)
+  runs+=("${workload[@]}" --servers 3000 --rate "$rate" --warmup "${WARMUP:-$warmup}" --duration "${DURATION:-8s}" --spin --stages --no-verify "${flags[@]}" +)
 done
 
 # summarize keeps what a reader needs to trust a report, and ends with its waits.

@@ -86,7 +86,7 @@ func breakDown(address string, before, after serverInfo) Breakdown {
 		Address: address, Computing: gain("CPU", "used_cpu_user") / seconds, System: gain("CPU", "used_cpu_sys") / seconds,
 		Polling: gain("Tallow", "polling_milliseconds_total") / 1000 / seconds, Core: gain("Tallow", "core_busy_milliseconds_total") / 1000 / seconds,
 		Refusals: (after.refusals() - before.refusals()) / seconds,
-		Typical: parseCounts(after["Stages"]["stages_zincrby_typical"]), Slowest: parseCounts(after["Stages"]["stages_zincrby_slowest"]),
+		Typical:  parseCounts(after["Stages"]["stages_zincrby_typical"]), Slowest: parseCounts(after["Stages"]["stages_zincrby_slowest"]),
 	}
 }
 

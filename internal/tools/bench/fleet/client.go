@@ -32,14 +32,12 @@ const (
 	PlainWrite
 )
 
-// A Request is one command, or one block.
+// A Request is one command.
 type Request struct {
 	Slot clustermap.Slot
 	// Wire must stay as it is until Done is called.
 	Wire   []byte
 	Effect Effect
-	// Ignored is how many replies come before the one that counts, as those to MULTI and its commands do.
-	Ignored int
 	// Done is called once, on the fleet's goroutine. The reply is valid only meanwhile.
 	Done client.Callback
 }

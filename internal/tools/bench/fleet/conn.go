@@ -24,13 +24,11 @@ type conn struct {
 	address string
 	fd      int
 
-	out    []byte
-	owed   fifo.Queue[*request]
-	heard  time.Duration // when a reply last came, or began to be owed
-	framer resp.Framer
-	// partial is the start of a reply, and ignored counts the oldest request's replies that have been passed over.
-	partial []byte
-	ignored int
+	out     []byte
+	owed    fifo.Queue[*request]
+	heard   time.Duration // when a reply last came, or began to be owed
+	framer  resp.Framer
+	partial []byte // the start of a reply
 	// uncovered says that Options.AfterWrites is due, and held has the answered writes that wait for it.
 	uncovered bool
 	held      []*request
@@ -174,13 +172,7 @@ func (c *conn) read() {
 }
 
 func (c *conn) take(reply client.Reply) {
-	r := *c.owed.Front()
-	if c.ignored < r.Ignored {
-		c.ignored++
-		return
-	}
-	c.ignored = 0
-	c.owed.Pop()
+	r := c.owed.Pop()
 	switch {
 	case reply[0] == '-':
 		c.client.refused(r, client.Error(reply[1:len(reply)-len("\r\n")]))
