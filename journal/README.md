@@ -159,6 +159,8 @@ Each page records a design decision: the problem, the options with their numbers
 - [generator-loops](generator-loops.md): Its generator runs the shipped client on event loops.
 - [world-event](world-event.md): How near the world event is, and what stands in the way.
 - [lean-generator](lean-generator.md): A benchmark whose generator is not the limit.
+- [stages](stages.md): Where the time of a request goes, from samples.
+- [past-the-limit](past-the-limit.md): Overload of a machine's packets, and through gateways.
 - [wide-timing](wide-timing.md): Every command family is timed beside Valkey, by every route.
 
 ## Measurements and reviews
