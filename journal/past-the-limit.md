@@ -1,0 +1,40 @@
+# Past the limit
+
+[Overload](overload.md) covers a node that is short of CPU. This page is about one that is short of packets, and about a board behind several gateways.
+Every figure is from one run on eight cores of a busy machine, with 500,000 members and 3,000 stock clients, so only large differences mean anything. Every ledger was exact.
+
+## Out of packets
+
+`scripts/compare.sh --packet-cap` drops what a node sends and receives beyond a rate, blindly. The kernel at hand had no netem, so `--delay` goes through a relay on a TUN device.
+
+A cap of 30,000 reproduced the collapse. The finale had a p99 of 10 ms at 15,000 a second. At 20,000 the primary was barred for its lost packets, and 1,365 partitions changed hands, which gave the next primary the same load.
+At 60,000, updates stopped for 1.5 s and the clients sent 886,000 requests again.
+
+Nothing at the node can keep an open-loop client's packets off the wire: they come whether it reads them or not. Marking the peers' packets helps only in a network that heeds marks, and exempting them from the cap would prove nothing. So the links must bear the loss.
+
+| change | what it did |
+| --- | --- |
+| Peers' links send a lost packet again after 20 ms, not 200 (`raw.ResendSoon`) | At 60,000 offered, 60% of the requests were answered before, and 77% after. The p99 at 20,000 fell from 1.4 s to 0.44 |
+| A flooded machine is not barred for its network | With a cap of 90,000 and 140,000 offered, no bar. My first version also hid the loss from its peers, which then lacked patience and deposed it. It now stays *congested* |
+| The Go client's retries beyond its budget wait 0.4 to 0.8 s | Not measured. For 15 s after an outage they had been free, and began at 50 ms |
+
+A machine is flooded above 45,000 packets a second for four cores, which is also where it gets edges. That is a guess at its limit. One that fills sooner is still barred, as was a node that was too short of CPU to reach that rate. One that is that busy and has a bad cable is not.
+
+## Through gateways
+
+Three nodes shared one core, and six gateways three. The finale went from 10,000 a second to 200,000 for 7 s, about four times what the nodes could serve.
+
+The gateways needed over a second to recognise the overload. By then they held five seconds of work, mostly writes that waited behind their connections' reads. Those counted as under way, so everything new was refused while everything old was served too late.
+Now a gateway in overload refuses a request that has waited 250 ms for its turn, and gives relayed reads half of its room. The two were not timed apart.
+
+| in the surge | before | after |
+| --- | --- | --- |
+| Answers a second within 1 s | 15,700 | 27,500 |
+| In the worst second | 405 | 8,700 |
+| Updates a second, however late | 14,500 | 19,800 |
+| Longest wait | 7.4 s | 2.1 s |
+| Refusals a second at the primary | 628 | None |
+
+The surge test without request IDs then showed that a gateway may never recognise an overload, since each of its threads sees too few clients. So it also sheds once a node has refused it.
+
+A backup used to redirect any read that had waited long. It now does so only if it lacks the state or the data. One that merely waits its turn stays.
