@@ -20,16 +20,17 @@ runs=() titles=()
 while (($# > 0)) && [[ $1 != -- ]]; do
   [[ $1 != -h && $1 != --help ]] || { usage && exit; }
   read -ra flags <<<"$1"
-  runs+=(match --servers 400 --warmup 2s --duration 6s "${flags[@]}" +) titles+=("$1")
+  runs+=(match "${flags[@]}" +) titles+=("$1")
   shift
 done
 ((${#runs[@]} > 0)) || { usage >&2 && exit 2; }
 shift || true
 
+export TALLOW_SERVERS=400 TALLOW_DURATION=6s
 log=$(mktemp) cores=$(mktemp)
 trap 'rm -f "$log" "$cores"' EXIT
 "$(dirname "$0")/compare.sh" --nodes "${NODES:-12}" --gateways "${GATEWAYS:-4}" --server-cores 0-21 --generator-cores 22-31 --cpu-log "$cores" \
-  --load "--members ${MEMBERS:-1000000} --players ${PLAYERS:-100000}" "$@" tallow-gateway "${runs[@]:0:${#runs[@]}-1}" >"$log" 2>&1 || tail -n 5 "$log" >&2
+  --load "--members ${MEMBERS:-1000000} --players ${PLAYERS:-100000}" "$@" tallow-gateway "${runs[@]:0:${#runs[@]}-1}" >"$log" 2>&1 || grep -v level=INFO "$log" | tail -n 20 >&2
 
 awk '
   /^(match|trade|read|get|score|other)  / { line = line $1 " " $3 "/s " $4 "/" $5 "; " }
