@@ -79,7 +79,7 @@ func (h *Host) Submit(request *call.Request) {
 		return
 	}
 	ticket := h.NextTicket()
-	if request.Write && command.StepHeaderOf(request.Payload) != nil {
+	if request.Write && !twophase.KeepsOrder(request.Payload) {
 		unorder(request, ticket)
 	}
 	p := pending{Request: request, ticket: ticket, arrived: h.now}

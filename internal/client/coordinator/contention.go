@@ -22,6 +22,8 @@ type contention struct {
 	waitsAtPivot bool
 	// sparesPivot says that the pivot can't be locked in turn, and hasHotPivot that this is because of a board.
 	sparesPivot, hasHotPivot bool
+	// hasGivenWay says that an open share has waited in vain.
+	hasGivenWay bool
 	// hasProbed says that the last attempt has asked about that.
 	hasProbed bool
 	pauses    int
@@ -103,10 +105,11 @@ func (a *attempt) letsDecisionWait() bool {
 		return false
 	case a.holdsOnlyBelow(pivot.slot):
 		return true
+	case a.isInStream: // or it would stop all that is behind it
 	case !a.waitsAtPivot, a.Crossings.has(a) && !a.sparesPivot:
 		return false
 	}
-	a.host.After(min(leastPatience+patienceInVotes*a.host.Now().Sub(a.began), mostPatience), func() {
+	a.host.After(a.patience(), func() {
 		if a.phase == asking {
 			a.Crossings.add(a)
 			a.giveUp()

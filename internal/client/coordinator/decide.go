@@ -22,6 +22,8 @@ type decision struct {
 	// hasAsked says that a Decide has been sent.
 	hasAsked   bool
 	hasGivenUp bool
+	// isInStream says that it goes in the stream of the block's pipeline.
+	isInStream bool
 	wordsDue   int
 	// setback is the first error that came in place of the pivot's word.
 	setback error
@@ -43,7 +45,7 @@ func (a *attempt) decide() {
 		a.timeDecision(&step)
 	}
 	if a.isOpen {
-		step.IsOpen, step.Writers = true, a.openWriters()
+		step.IsOpen, step.IsInStream, step.Writers = true, a.isInStream, a.openWriters()
 	} else if a.failure == nil {
 		step.Around = a.around()
 		for _, s := range a.shares {
@@ -115,6 +117,10 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 	receipt, hasReceipt := twophase.ParseReceipt(word.Reply)
 	if word.Outcome == twophase.Ordered {
 		a.collect(word.Order, receipt)
+		return
+	}
+	if a.isInStream && a.wordsDue > 0 && m.Kind == twophase.GiveUp && len(word.Reply) == 0 && a.stoppedBy == nil {
+		a.unlock(false) // only the Decide's own answer shows that the commands before it have run
 		return
 	}
 	// The pivot bars what it does not commit (T7). But it may have forgotten a commit by another copy, and kept only its reply.

@@ -65,11 +65,27 @@ func (a *attempt) settleOpenness() (goesOn bool) {
 			opened++
 		}
 	}
-	if a.isOpen = opened > 0; !a.isOpen {
+	if a.isOpen = opened > 0; !a.isOpen && !a.awaitsTurn {
 		return true
 	}
-	a.votes = a.writes && a.voteBytes > longestOpenReplies
+	a.votes = !a.isOpen || a.writes && a.voteBytes > longestOpenReplies // in a pipeline, only open shares may be held before the block's turn
 	return !a.votes && opened == len(a.shares)-1
+}
+
+// waitInPlace follows the refusal of an open Prepare, and reports whether that now waits. The attempt keeps its other
+// shares, which hold up no block of its own pivot. It may so close a cycle, and then goes about it as any other block would.
+func (a *attempt) waitInPlace(s *share) bool {
+	if !a.isOpen || s.waits || a.hasGivenWay {
+		return false
+	}
+	s.rounds = 0
+	a.prepare(s, true)
+	a.giveWayAfterPatience(func() bool {
+		isStuck := a.phase == preparing && !s.isOpen
+		a.hasGivenWay = a.hasGivenWay || isStuck && a.noteContended(s)
+		return isStuck
+	})
+	return true
 }
 
 // collect follows the pivot's word that the attempt has committed with open shares.

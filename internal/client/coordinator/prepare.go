@@ -46,6 +46,7 @@ func (a *attempt) advance() {
 		case a.isMistimed():
 			a.abortAlone()
 			a.retryInTime()
+		case a.waitsForTurn(a.decide):
 		default:
 			a.decide()
 		}
@@ -78,12 +79,16 @@ func (a *attempt) prepare(s *share, wait bool) {
 		return
 	}
 	s.isStale, s.mayHoldLock, s.knowsTime, s.needsTime = false, true, a.time != 0, false
-	s.rounds++
+	s.rounds, s.waits = s.rounds+1, wait
 	a.votesDue++
 	a.host.Send(m)
 }
 
 func (a *attempt) takeVote(s *share, vote twophase.Answer, d Delivery) {
+	if vote.Outcome == twophase.Locked && a.phase == preparing && a.waitInPlace(s) {
+		a.votesDue--
+		return
+	}
 	newlyContended := vote.Outcome == twophase.Locked && a.noteContended(s)
 	namesBoard := vote.Outcome == twophase.Hot && a.noteHotBoard(s, vote)
 	if a.phase != preparing {

@@ -49,7 +49,11 @@ func (a *attempt) referTo(s *share) {
 
 // store ends an attempt that has changed nothing, and has the pivot remember a reply unless its request ID has one.
 func (a *attempt) store(reply command.Error) {
-	a.abortAlone()
+	if a.abortAlone(); a.awaitsTurn {
+		a.isOpen = false
+		a.waitsForTurn(func() { a.store(reply) })
+		return
+	}
 	a.phase, a.refusal = asking, nil
 	a.identity.HoldsData = false // or a backup would keep only that the block has run, which it may not have
 	a.wordsDue++

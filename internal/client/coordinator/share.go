@@ -22,6 +22,8 @@ const (
 	// collecting waits for the replies of open shares, and probing to learn whether the pivot is hot.
 	collecting
 	probing
+	// queued waits for the block's turn in its pipeline.
+	queued
 	ended
 )
 
@@ -79,6 +81,8 @@ type share struct {
 	// isOpen says that its slot has opened it.
 	isOpen bool
 	heat   heat
+	// waits says that its latest Prepare may wait for a lock.
+	waits bool
 	// mustLock says that a command across slots needs the share's vote, even if it is the pivot's.
 	mustLock bool
 	// isStale says that the share has changed since its slot was last asked to vote.
@@ -145,7 +149,9 @@ func (a *attempt) begin() {
 		a.avoidCrossing()
 		a.isOpen = canOpen && a.pivot().isDeferred && a.pivotsOnBoard()
 	}
-	a.advance()
+	if a.isOpen || !a.waitsForTurn(a.advance) {
+		a.advance()
+	}
 }
 
 func (a *attempt) pivot() *share { return a.shares[0] }
@@ -250,5 +256,5 @@ func (s *share) message(step twophase.Step, block *command.Block) *Message {
 	step.Slot, step.Era, step.Attempt, step.Age = s.slot, s.era, s.attempt.name, s.attempt.age
 	var room [1024]byte
 	payload := slices.Clone(step.AppendPayload(room[:0], block))
-	return &Message{Kind: step.Kind, Slot: s.slot, Key: s.key, Payload: payload, Waits: step.Wait, share: s}
+	return &Message{Kind: step.Kind, Slot: s.slot, Key: s.key, Payload: payload, Waits: step.Wait, IsInStream: step.IsInStream, share: s}
 }

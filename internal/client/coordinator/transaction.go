@@ -36,6 +36,8 @@ type Request struct {
 	Crossings *Crossings
 	Boards    *Boards
 	Lines     *Lines
+	// OnReady, if set, says that the block is in a pipeline. It is called whenever TakeTurn may have a new answer, and must not block.
+	OnReady func()
 	// Interpreter, if set, lets the keys of a script span slots too.
 	Interpreter Interpreter
 }
@@ -68,6 +70,9 @@ type Message struct {
 	Key, Payload []byte
 	// Waits says that its node may hold it for a lock. It must hold up no other message meanwhile.
 	Waits bool
+	// IsInStream marks a Decide that must go behind the earlier commands of its pipeline, and before the later ones. If its answer
+	// is not [twophase.Answer.IsFinal], or it gets an error, those must be given up.
+	IsInStream bool
 
 	share *share
 }
@@ -110,6 +115,7 @@ type Transaction struct {
 	contention
 	referrals
 	timing
+	turns
 	// unnamed has the keys that its scripts within one slot have used without declaring them.
 	unnamed map[clustermap.Slot][][]byte
 	// line is set while the transaction waits in one, or rides in its convoy. goesAlone says that such a convoy has failed.
@@ -128,7 +134,7 @@ type Transaction struct {
 
 // New returns a transaction that has yet to Start.
 func New(host Host, request Request) *Transaction {
-	t := &Transaction{Request: request, host: host}
+	t := &Transaction{Request: request, host: host, turns: turns{awaitsTurn: request.OnReady != nil}}
 	if t.Crossings == nil {
 		t.Crossings = new(Crossings)
 	}

@@ -40,6 +40,21 @@ type Transaction struct {
 	hasEnded bool
 }
 
+// InPipeline is for a gateway. Its block across slots then waits for [Transaction.TakeTurn], and calls onReady when that is worth another try.
+func (c Caller) InPipeline(onReady func()) Caller {
+	c.onReady = onReady
+	return c
+}
+
+// TakeTurn is [coordinator.Transaction.TakeTurn]. What the stream is given afterwards follows the block's Decide.
+func (t *Transaction) TakeTurn(isClear, isAwaited bool) (turn coordinator.Turn) {
+	t.handleNow(func() { turn = t.machine.TakeTurn(isClear, isAwaited) })
+	return turn
+}
+
+// Stop ends the transaction with a cause, unless it has committed.
+func (t *Transaction) Stop(cause error) { t.stop(cause, wordGrace) }
+
 // ForwardAcross starts a call whose keys span slots, and keeps its memory. A gateway must itself keep it in order with the stream's other requests.
 func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.Call, scripts coordinator.Interpreter) *Transaction {
 	t := &Transaction{caller: c, done: done, isPlain: c.mode == forwarded && call.RequestID == nil}
@@ -54,7 +69,7 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 	t.machine = coordinator.New((*host)(t), coordinator.Request{
 		Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.mode == forwarded,
 		Crossings: &c.client.identity.crossings, Boards: &c.client.identity.boards,
-		Lines: &c.client.lines, Interpreter: scripts, PopsAgain: c.popsAgain, Referral: c.referral,
+		Lines: &c.client.lines, Interpreter: scripts, PopsAgain: c.popsAgain, Referral: c.referral, OnReady: c.onReady,
 	})
 
 	t.mu.Lock()

@@ -103,7 +103,7 @@ func (q *partitionQueue) reject(r *request, cause error) {
 		q.round.rejected, q.window = q.inFlight > 0, 1
 	}
 	q.noteError(r, cause)
-	if r.isInDoubt() || r.isWithheldBy(cause) {
+	if r.isInDoubt() || r.isWithheldBy(cause) || r.decides {
 		q.giveUp(r, cause, errOutOfTurn)
 		return
 	}
@@ -142,7 +142,7 @@ func (q *partitionQueue) succeed(r *request, reply Reply, err error) {
 		}
 	}
 	q.noteError(r, err)
-	if r.stream != noStream && r.isWithheldBy(err) {
+	if r.stream != noStream && r.isWithheldBy(err) || r.decides && !endsBlock(reply) {
 		q.abortFrom(r, errOutOfTurn, false)
 	}
 	q.remove(r)

@@ -127,6 +127,8 @@ type traits struct {
 	lengthy bool
 	// feedsCopy keeps it from the backups, since many reads wait for it, and would wait for their applying too.
 	feedsCopy bool
+	// decides marks the Decide of a block across slots that goes in a stream (steps.go).
+	decides bool
 	// hasIDCarrier marks a block to which the client has added a first command (idcarrier.go).
 	hasIDCarrier bool
 	// bulk says that it goes on the connection for large requests, and weight is what it counts for in that choice (bulk.go).

@@ -78,11 +78,21 @@ func (h *host) Send(m *coordinator.Message) {
 	if m.Kind == twophase.Peek { // it may wait for a lock, so it keeps out of the queue of the steps that free those
 		r.kind, r.access, r.idKind, r.bulk = ordinary, readsNoKey, noID, false
 	}
+	if m.IsInStream {
+		r.kind, r.origin, r.decides, r.bulk = ordinary, h.caller.origin, true, false
+	}
 	if m.Kind == twophase.Finish {
 		h.caller.client.finishing.Add(1)
 	}
 	r.done = &sentStep{(*Transaction)(h), m, r}
 	h.outbox = append(h.outbox, r)
+}
+
+// endsBlock reports whether the reply to a Decide lets the requests behind it go on. Otherwise they would pass the block's next attempt.
+func endsBlock(reply Reply) bool {
+	text, _ := reply.Bytes()
+	answer, err := twophase.ParseAnswer(text)
+	return err == nil && answer.IsFinal()
 }
 
 // newStep returns a write that may be sent any number of times, like one under a request ID.
@@ -105,7 +115,7 @@ func (s *sentStep) Receive(reply Reply, err error) {
 	if m.Kind == twophase.Finish {
 		c.finishing.Add(-1)
 	}
-	if mayHaveQueued := m.Waits && m.Kind != twophase.Decide || m.Kind == twophase.Peek; err == nil && !mayHaveQueued && !s.request.isInDoubt() {
+	if mayHaveQueued := m.Waits && m.Kind != twophase.Decide || m.Kind == twophase.Peek; err == nil && !mayHaveQueued && !m.IsInStream && !s.request.isInDoubt() {
 		c.throttle.noteStep(&s.transaction.permit, s.request.submitted, now())
 	}
 	delivery := coordinator.Delivery{Err: err, Repeated: s.request.isInDoubt()}

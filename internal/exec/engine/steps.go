@@ -206,6 +206,9 @@ func (x *execution) applyStep() (err error) {
 		}
 	case twophase.Decide, twophase.GiveUp:
 		answer.Outcome, err = x.decide()
+		if isAborted := answer.Outcome != 0 && answer.Outcome != twophase.Committed; isAborted && s.IsInStream && !x.overGrant {
+			x.stopBehindRefusal()
+		}
 	case twophase.Forget:
 		x.tx.SetBlocks(x.partition.Blocks().WithoutCommits(s.Attempts))
 	}

@@ -48,6 +48,17 @@ func (op *Call) Span(write bool) bool {
 	return op.Obey(op.line.pipe.AdmitSpan(&op.Command)) == command.NotRefused
 }
 
+// Spread is Admit for a block across slots that lets later commands go on. Its Claim must be set before Pass.
+func (op *Call) Spread(spread *pipeline.Spread) bool {
+	op.Slot, op.Partition = spread.Slot, spread.Slot.Partition(spread.PartitionCount)
+	return op.Obey(op.line.pipe.AdmitSpread(&op.Command, spread)) == command.NotRefused
+}
+
+// Retry has the first spread block of a partition offered its turn again. Any goroutine may call it.
+func (ln *Line) Retry(partition clustermap.PartitionID) {
+	ln.Post(func() { ln.pipe.Retry(partition) })
+}
+
 // TakeTurn reports whether the call may go on to its handler.
 func (op *Call) TakeTurn() bool {
 	return op.Obey(op.line.pipe.TakeTurn(&op.Command)) == command.NotRefused
@@ -199,6 +210,10 @@ func (o owner) Cancel(cmd *pipeline.Command) {
 	case ln.forwarder != nil:
 		ln.forwarder.Cancel(op)
 	}
+}
+
+func (owner) Claim(cmd *pipeline.Command, isClear, isAwaited bool) pipeline.Claim {
+	return callOf(&cmd.Request).Claim(isClear, isAwaited)
 }
 
 func (o owner) Backlog() pipeline.Backlog { return o.line.client.Backlog() }

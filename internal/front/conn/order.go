@@ -78,13 +78,16 @@ func (c *Conn) waitsForEarlier(parsed *command.Command, invalid error) bool {
 	hold := p.HoldFor(parsed.Writes(), spans, parsed.Spec.Is(command.PerPartition) || spans && parsed.Spec.Merge == command.NoMerge)
 	switch {
 	case parsed.Spec.Is(command.RunsBlock) && c.session.Transaction.SpansSlots():
+		if spread := c.spreadOfBlock(); spread != nil {
+			return p.Await(hold|pipeline.ForStreams) || p.AwaitOverlap(spread)
+		}
 		hold = pipeline.ForReturns | pipeline.ForStreams
 	case invalid == nil && c.changesSettings(parsed):
 		hold = pipeline.ForReturns | pipeline.ForStreams
 	case c.MayPark(parsed) || c.concernsSlowLog(parsed.Spec) || c.handler.MustWait(parsed):
 		hold |= pipeline.ForReturns
 	}
-	return p.Await(hold) || p.HasPublishers() && c.waitsForMessages(parsed)
+	return p.Await(hold) || p.HasSpreads() && c.waitsForSpreads(parsed, invalid) || p.HasPublishers() && c.waitsForMessages(parsed)
 }
 
 // noteTooLarge is for a command or block that is too large to take. Its spec is nil if it is unknown, or a block.

@@ -1,19 +1,15 @@
 package gateway
 
 import (
+	"slices"
+
 	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
-
-// An across is a connection's block or command that runs atomically across slots, while it does.
-// It starts when the earlier commands have returned, and the later ones wait for it.
-type across struct {
-	op          *conn.Call
-	transaction *driver.Transaction
-}
 
 func (*handler) RunsAcrossSlots(spec *command.Spec) bool {
 	return coordinator.Supports(spec) || spec.Is(command.RunsScript)
@@ -37,7 +33,35 @@ func (h *handler) RunAcrossSlots(op *conn.Call, parsed *command.Command) {
 	}
 }
 
-// runAtomically starts the command or block in a payload, which it keeps.
+// SpreadOf implements conn.Spreader.
+func (h *handler) SpreadOf(block *command.Block) *pipeline.Spread {
+	var call command.Call
+	if h.useProtocol(); call.Decode(block.AppendPayload(nil)) != nil {
+		return nil
+	}
+	return h.spreadOf(&call)
+}
+
+func (h *handler) spreadOf(call *command.Call) *pipeline.Spread {
+	var taking command.Taking
+	for i := range call.Commands {
+		taking.Add(&call.Commands[i])
+	}
+	count := h.client.PartitionCount()
+	if count == 0 || h.conn.Tagged() || taking.Takes || taking.MayOutgrow || !coordinator.FitsPipeline(call) {
+		return nil
+	}
+	spread := &pipeline.Spread{Slot: clustermap.SlotOf(call.Commands[0].Key), PartitionCount: count}
+	for key := range call.Keys() {
+		if slot := clustermap.SlotOf(key); slot != spread.Slot && !slices.Contains(spread.Others, slot.Partition(count)) {
+			spread.Others = append(spread.Others, slot.Partition(count))
+		}
+	}
+	return spread
+}
+
+// runAtomically starts the command or block in a payload, which it keeps. Unless that is spread,
+// the earlier commands have returned, and the later ones wait for it.
 func (h *handler) runAtomically(op *conn.Call, payload, firstKey []byte) {
 	call := new(command.Call)
 	if err := call.Decode(payload); err != nil {
@@ -45,18 +69,44 @@ func (h *handler) runAtomically(op *conn.Call, payload, firstKey []byte) {
 		return
 	}
 	op.Slot = clustermap.SlotOf(firstKey)
-	if h.shed(op, op.Slot, call.Writes) || !op.Span(call.Writes) {
+	spread, stream := h.spreadOf(call), h.stream.InTurn(op.Turn)
+	switch {
+	case h.shed(op, op.Slot, call.Writes), spread == nil && !op.Span(call.Writes), spread != nil && !op.Spread(spread):
 		return
+	case spread == nil:
+		op.HoldBackLaterCommands()
+	default:
+		partition := op.Partition
+		stream = stream.InPipeline(func() { h.conn.Retry(partition) })
 	}
-	op.HoldBackLaterCommands()
 	op.Start(2*len(payload), call.Writes) // its steps hold a copy
 	op.Then = func(*conn.Call) {
-		h.across = across{}
+		delete(h.across, op)
 		if op.Err() == nil {
 			op.AnswerRendered(op.Reply.Body)
 		} else {
 			op.Answer(op.Reply.Body)
 		}
 	}
-	h.across = across{op, h.stream.InTurn(op.Turn).ForPop(h.popOf(op)).ForwardAcross(h.conn.Waiting(), h.relay(op), call, h.shard.interpret)}
+	transaction := stream.ForPop(h.popOf(op)).ForwardAcross(h.conn.Waiting(), h.relay(op), call, h.shard.interpret)
+	if h.across == nil {
+		h.across = map[*conn.Call]*driver.Transaction{}
+	}
+	if h.across[op] = transaction; spread != nil {
+		waitForTurn(op, transaction)
+	}
+}
+
+var claims = [...]pipeline.Claim{
+	coordinator.NotReady: pipeline.NotReady, coordinator.NeedsClear: pipeline.NeedsClear, coordinator.InStream: pipeline.InOrder, coordinator.Alone: pipeline.Alone,
+}
+
+func waitForTurn(op *conn.Call, transaction *driver.Transaction) {
+	op.Claim = func(isClear, isAwaited bool) pipeline.Claim { return claims[transaction.TakeTurn(isClear, isAwaited)] }
+	op.Resume = func(refusal error) {
+		if refusal != nil {
+			transaction.Stop(refusal)
+		}
+	}
+	op.Pass(false)
 }

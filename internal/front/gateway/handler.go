@@ -25,8 +25,9 @@ type handler struct {
 	client   *driver.Client
 	stream   driver.Caller
 	walk     walk
-	across   across
-	copies   copyReader
+	// across has the blocks and commands that run atomically across slots.
+	across map[*conn.Call]*driver.Transaction
+	copies copyReader
 }
 
 func (g *gateway) newHandler(c *conn.Conn) conn.Handler {
@@ -156,8 +157,8 @@ func (h *handler) Expire(op *conn.Call) bool {
 		return false
 	case isWalk:
 		h.walk.stop()
-	case op == h.across.op:
-		h.across.transaction.Expire()
+	case h.across[op] != nil:
+		h.across[op].Expire()
 	default:
 		h.streamOf(op).ExpireTurns(op.Slot, op.Number)
 	}
@@ -194,7 +195,9 @@ func (h *handler) popOf(op *conn.Call) *driver.ProvisionalPop {
 
 // Cancel implements calls.Forwarder.
 func (h *handler) Cancel(op *conn.Call) {
-	if op.IsRouted() {
+	if transaction := h.across[op]; transaction != nil {
+		transaction.Stop(pipeline.ErrClientLeft)
+	} else if op.IsRouted() {
 		h.streamOf(op).CancelTurn(op.Slot, op.Number)
 	}
 }

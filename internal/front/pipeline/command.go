@@ -79,6 +79,8 @@ const (
 	follower
 	// holdsBack has a reply that refuses later commands until it has left.
 	holdsBack
+	// barsQueue is a spread block for whose end all later commands of its partition wait.
+	barsQueue
 	// cancelled has been given to Owner.Cancel.
 	cancelled
 )
@@ -111,6 +113,9 @@ type Command struct {
 	dependents     []clustermap.PartitionID
 	key            uint64 // a hash of its first key
 	way            Way
+
+	// spread is nil unless it is a block across slots that does not pause its connection.
+	spread *Spread
 
 	older, newer *Command // in the openList
 	nextReply    *Command

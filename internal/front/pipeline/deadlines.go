@@ -140,7 +140,8 @@ func (p *Pipeline) Tick(now time.Duration) {
 	for c := range p.Started() {
 		c.Impatient.Store(p.IsImpatient()) // a pop that is awaited keeps its whole pipeline waiting
 		isOverdue := c.sentAt < p.timedOutAt && now-c.sentAt >= p.timeout && now-c.runningSince >= p.timeout/shortWhile
-		if (isOverdue || standsStill && c.whole <= head.whole) && c.state == Running && !c.Is(Blocking) && !c.HasExpired() && p.owner.Expire(c) {
+		hasBegun := c.state == Running || c.state == Waiting && c.spread != nil
+		if (isOverdue || standsStill && c.whole <= head.whole) && hasBegun && !c.Is(Blocking) && !c.HasExpired() && p.owner.Expire(c) {
 			c.Expire()
 			p.lastExpired = max(p.lastExpired, c.whole)
 		}

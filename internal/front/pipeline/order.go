@@ -22,7 +22,7 @@ import (
 //	any               commands of its partition on another way    see ways.go
 //
 // The first two are counted in the partition's queue. For the others, the command looks back through the open commands.
-// A command that spans partitions is in no queue, so the whole connection waits instead: see Hold.
+// A command that spans partitions is in no queue, so the whole connection waits instead: see Hold, and spread.go.
 
 // A class is a set of kinds of command that others wait for. Its lowest bits stand for each [command.Stage].
 type class uint16
@@ -61,6 +61,8 @@ type order struct {
 	// streams counts the commands that are Streaming, and spanningReads the open reads of several partitions.
 	streams, spanningReads int
 	chainedRanges          int
+	// spreads are the open blocks that are spread.
+	spreads []*Command
 	// isOneServer says that the client has no other connection for its other partitions.
 	isOneServer bool
 }
@@ -73,7 +75,9 @@ type queue struct {
 	assured int // which an increment may pass
 	pops    int // which a pop may pass that is Alike
 	alike   uint64
-	waiting []*Command
+	// barriers counts those of them that reads wait for too.
+	barriers int
+	waiting  []*Command
 }
 
 // ServeAsOneServer makes pushes with a request ID wait across partitions too. At a node that would gain nothing,
@@ -118,12 +122,12 @@ func (p *Pipeline) Pass(c *Command, brief bool) bool {
 	case c.Takes:
 		c.needs |= anyRange
 	}
-	if len(p.queues) == 0 && !c.mustHoldWrites() && !p.isBlocked(c) {
+	if len(p.queues) == 0 && c.spread == nil && !c.mustHoldWrites() && !p.isBlocked(c) {
 		return true
 	}
 	q := p.queues[c.Partition]
 	switch {
-	case len(q.waiting) > 0 || p.mustWait(c, &q):
+	case len(q.waiting) > 0 || c.spread != nil || p.mustWait(c, &q):
 		p.enqueue(c, &q)
 	case c.mustHoldWrites():
 		q.hold(c)
@@ -134,7 +138,7 @@ func (p *Pipeline) Pass(c *Command, brief bool) bool {
 	return c.state == Running
 }
 
-func (c *Command) mustHoldWrites() bool { return c.Is(ReturnsData) || c.Provisional }
+func (c *Command) mustHoldWrites() bool { return c.Is(ReturnsData|barsQueue) || c.Provisional }
 
 func (q *queue) hold(c *Command) {
 	c.traits |= holdsWrites
@@ -146,6 +150,9 @@ func (q *queue) hold(c *Command) {
 
 func (q *queue) count(c *Command, change int) {
 	q.holders += change
+	if c.Is(barsQueue) {
+		q.barriers += change
+	}
 	if c.Is(Script) {
 		q.scripts += change
 	}
@@ -182,7 +189,7 @@ func (p *Pipeline) mustWait(c *Command, q *queue) bool {
 	if c.Write && q.holders > passable && !broken.Rule("C5 a write waits for no read") && c.Since != c.Number && (!c.Is(Increment) || !p.assureReads(c, q)) {
 		return true
 	}
-	return p.isBlocked(c)
+	return q.barriers > 0 || p.isBlocked(c) || c.spread != nil && !p.claims(c, q)
 }
 
 // assureReads reports whether all the reads that an increment would wait for are now assured of their memory.
@@ -249,7 +256,9 @@ func (p *Pipeline) close(c *Command) {
 	if c.state == Streaming {
 		p.streams--
 	}
-	p.open.remove(c)
+	if p.open.remove(c); c.spread != nil {
+		p.spreads = slices.DeleteFunc(p.spreads, func(other *Command) bool { return other == c })
+	}
 	if len(p.queues) == 0 {
 		return
 	}

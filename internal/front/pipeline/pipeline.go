@@ -71,6 +71,8 @@ type Owner interface {
 	Cancel(c *Command)
 	// Assure sets aside memory for the longest reply of a Running read, if it can, so that the read can't fail for its size.
 	Assure(c *Command) bool
+	// Claim offers a spread block its turn. isClear says that no earlier command of its partition is open, and isAwaited that later ones wait.
+	Claim(c *Command, isClear, isAwaited bool) Claim
 	// Backlog describes the input that has not been dispatched.
 	Backlog() Backlog
 	// HasDelivered reports whether all replies for which [Pipeline.Sent] returned true have left this machine.
@@ -187,11 +189,18 @@ func (p *Pipeline) Start(c *Command) {
 	}
 	c.state, c.runningSince = Running, p.now
 	p.open.add(c)
+	if c.spread != nil {
+		p.spreads = append(p.spreads, c)
+	}
 }
 
 // Settle says that a command has an outcome, whether or not it was started. It may be called again if that changes.
 func (p *Pipeline) Settle(c *Command, outcome command.Refusal, now time.Duration) {
 	p.now = now
+	if c.state == Waiting { // a spread block may end before its turn
+		c.runningSince = neverRan
+		p.open.waiting--
+	}
 	if c.state.isUnderWay() {
 		p.open.noteReturn(c)
 		c.state = Returned

@@ -165,7 +165,7 @@ func (p *Pipeline) noteOutcome(c *Command) {
 			p.noteIn(c, c.Partition, refusal)
 			p.anywhere = c.Number
 		}
-	case c.outcome == command.Withheld && c.Is(ReturnsData), c.Is(spanning) && c.outcome != command.Redirected && (c.outcome != command.Withheld || !c.Write || c.Takes):
+	case c.outcome == command.Withheld && c.Is(ReturnsData), (c.Is(spanning) || c.spread != nil) && c.outcome != command.Redirected && (c.outcome != command.Withheld || !c.Write || c.Takes):
 		p.stopAll(c, refusal)
 	case c.outcome == command.Withheld && !c.Takes && (c.Write || !c.Is(routed)):
 		if c.Stage != command.NoStage {

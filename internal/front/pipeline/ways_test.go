@@ -17,7 +17,9 @@ type crossing struct {
 	lanes [3][]*Command
 }
 
-func (x *crossing) Send(c *Command)    { x.lanes[c.way] = append(x.lanes[c.way], c) }
+func (x *crossing) Send(c *Command)                { x.lanes[c.way] = append(x.lanes[c.way], c) }
+func (*crossing) Claim(*Command, bool, bool) Claim { return NotReady }
+
 func (*crossing) Assure(*Command) bool { return false }
 
 func TestWaysKeepOrder(t *testing.T) {

@@ -176,6 +176,9 @@ func (t *Transaction) Discard(dst []byte) []byte {
 	return resp.AppendOK(dst)
 }
 
+// KeepsGuards reports whether the block may yet get the watches of one that was refused.
+func (t *Transaction) KeepsGuards() bool { return len(t.guards.kept) > 0 }
+
 // Exec ends the open block, and returns either the block to run or the error to reply.
 func (t *Transaction) Exec() (*command.Block, error) {
 	if !t.open {

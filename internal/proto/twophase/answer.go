@@ -3,6 +3,7 @@ package twophase
 import (
 	"iter"
 	"slices"
+	"strings"
 
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -65,6 +66,16 @@ type Answer struct {
 
 // HasCommitted reports whether the answer is the pivot's word that the attempt has.
 func (a *Answer) HasCommitted() bool { return a.Outcome == Committed || a.Outcome == Ordered }
+
+// IsFinal reports whether the answer to a Decide leaves nothing of its block to be tried again.
+func (a *Answer) IsFinal() bool {
+	if a.HasCommitted() {
+		return true
+	}
+	_, hasRun := ParseReceipt(a.Reply)
+	message := resp.ErrorMessage(a.Reply)
+	return hasRun || len(a.Reply) > 0 && !strings.HasPrefix(message, "UNKNOWN") && !strings.HasPrefix(message, "IDREUSED")
+}
 
 // AtGuard is where a block fails for a watch or a version: before any command.
 const AtGuard = -1

@@ -68,6 +68,9 @@
 //     that time, and moves its own partition's on to it. Held keys stay at the time of their oldest lock, or of the last share
 //     that has run, and a call that runs ahead does so at that time (exec/engine/openshares.go).
 //   - G7: Of several hot boards, the largest is the pivot, and open shares hold the others (client/coordinator/boards.go).
+//   - G8: A block in a gateway's pipeline opens its shares at once. Its Decide goes behind the connection's earlier commands to that
+//     partition, and stops the log unless it commits, so that later ones are refused. Any other way to its end waits until
+//     the earlier ones have returned, and holds up the later (client/coordinator/turn.go, front/pipeline/spread.go).
 //
 // Why that is strictly serializable: a block takes effect at its Decide, when all its keys are held. Blocks of different pivots never
 // hold a key together, and those of one run in its log's order, so each slot shows a prefix of that order. A share that a call passes
@@ -77,7 +80,8 @@
 //
 // Requests for locked keys wait at the primary, outside the log (gate.go, serve/locks.go). When a Finish is logged,
 // the commands that waited follow it at once, and then the Prepare of the oldest block. A first attempt waits for nothing.
-// If it meets a lock, the next takes the contended slots in rising order, so no cycle can form. A write that meets a lock on
+// If it meets a lock, the next takes the contended slots in rising order, so no cycle can form. An open share first waits
+// where it is, for a few tens of milliseconds at most, since its block's other shares hold up none of its kind. A write that meets a lock on
 // a key that it does not name, as a script may, stops its partition's log for one commit, so that its connection keeps its order.
 //
 // # Provisional pops

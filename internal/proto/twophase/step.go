@@ -39,6 +39,13 @@ func KindOf(payload []byte) Kind {
 	return 0
 }
 
+// KeepsOrder reports whether a payload keeps its place among the requests of its connection. Any does, but a step that is not [Step.IsInStream].
+func KeepsOrder(payload []byte) bool {
+	header := command.StepHeaderOf(payload)
+	in := wire.NewReader(header)
+	return header == nil || Kind(in.Uint()) == Decide && in.Uint()&flagInStream != 0
+}
+
 // A Step is one message of an attempt to one slot. Any step may be lost, repeated or overtaken.
 type Step struct {
 	Kind Kind
@@ -60,6 +67,8 @@ type Step struct {
 	IsOpen bool
 	// MayHoldBoard lets such a Prepare have a hot board.
 	MayHoldBoard bool
+	// IsInStream says that such a Decide keeps its place among the requests of its connection. Unless it commits, those behind it are refused.
+	IsInStream bool
 	// Turn is for the Finish of an open share, and Keep is that of its block's request ID.
 	Turn Turn
 	Keep int64
@@ -126,6 +135,7 @@ const (
 	flagTrial
 	flagOpen
 	flagMayHoldBoard
+	flagInStream
 )
 
 func flagIf(set bool, flag uint64) uint64 {
@@ -140,7 +150,7 @@ func (s *Step) AppendPayload(dst []byte, share *command.Block) []byte {
 	var buffer [512]byte
 	flags := flagIf(s.Wait, flagWait) | flagIf(s.Commit, flagCommit) | flagIf(s.HoldsData, flagHoldsData) | flagIf(s.Swept, flagSwept)
 	flags |= flagIf(s.IsTimed(), flagTimed) | flagIf(s.MayLag, flagMayLag) | flagIf(s.IsTrial, flagTrial)
-	flags |= flagIf(s.IsOpen, flagOpen) | flagIf(s.MayHoldBoard, flagMayHoldBoard)
+	flags |= flagIf(s.IsOpen, flagOpen) | flagIf(s.MayHoldBoard, flagMayHoldBoard) | flagIf(s.IsInStream, flagInStream)
 	header := wire.AppendBytes(wire.AppendUint(buffer[:0], uint64(s.Kind), flags, uint64(s.Slot)), s.Attempt)
 	header = wire.AppendUint(header, uint64(s.Era), uint64(s.Age))
 	if len(s.ID) > 0 {
@@ -173,6 +183,7 @@ func (s *Step) Decode(c *command.Call) error {
 	flags := in.Uint()
 	s.Wait, s.Commit, s.HoldsData, s.Swept = flags&flagWait != 0, flags&flagCommit != 0, flags&flagHoldsData != 0, flags&flagSwept != 0
 	s.IsOpen, s.MayHoldBoard = flags&flagOpen != 0, flags&flagMayHoldBoard != 0
+	s.IsInStream = flags&flagInStream != 0 && s.IsOpen && s.Kind == Decide
 	s.Slot, s.Attempt, s.Era, s.Age = readSlot(&in), in.Bytes(), int64(in.Uint()), int64(in.Uint())
 	if s.ID = c.RequestID; s.ID != nil {
 		s.Key, s.Fingerprint = in.Bytes(), in.Uint()

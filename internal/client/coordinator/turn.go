@@ -1,0 +1,96 @@
+package coordinator
+
+import (
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/twophase"
+)
+
+// A block in a pipeline opens its shares at once, and does nothing else until its turn has come in its first key's partition.
+// Its Decide then goes in the connection's own stream, so the commands and blocks behind it need not wait for its reply.
+// Anything else, such as a referral or a vote, waits until the block has that partition to itself (G8).
+
+// A Turn is how a block goes on, once the commands before it have been sent.
+type Turn uint8
+
+const (
+	// NotReady says that it can't yet, and NeedsClear that it can't before those commands have returned.
+	NotReady Turn = iota
+	NeedsClear
+	// InStream says that it has sent its Decide behind them. Later commands may follow at once.
+	InStream
+	// Alone says that later commands must wait for its reply.
+	Alone
+)
+
+// turns is a transaction's place in a pipeline.
+type turns struct {
+	awaitsTurn bool
+	// ready is the attempt that waits for the turn, if any, and goOn what it does then.
+	ready *attempt
+	goOn  func()
+}
+
+// FitsPipeline reports whether a block that writes is likely to have open shares, and has nothing in its pivot's that could stop it.
+func FitsPipeline(c *command.Call) bool {
+	const mostBytes = 256 << 10
+	if !c.IsBlock || len(c.Watches) > 0 || !c.HasEffect() || len(c.Identity) > mostBytes {
+		return false
+	}
+	for i := range c.Commands {
+		if cmd := &c.Commands[i]; !twophase.MayOpen(cmd) || cmd.SpansSlots() {
+			return false
+		}
+	}
+	return (&Transaction{Request: Request{Commands: c.Commands}, pivotKey: c.Commands[0].Key}).pivotsOnBoard()
+}
+
+// waitsForTurn reports whether the attempt must, and then has it go on later.
+func (a *attempt) waitsForTurn(goOn func()) bool {
+	if !a.awaitsTurn {
+		return false
+	}
+	a.ready, a.goOn, a.phase = a, goOn, queued
+	a.OnReady()
+	if a.isOpen { // an earlier block may be waiting for somebody who waits for these shares
+		a.giveWayAfterPatience(func() bool { return a.phase == queued })
+	}
+	return true
+}
+
+// giveWayAfterPatience drops the attempt's locks if it is still stuck then, since it may be part of a cycle.
+func (a *attempt) giveWayAfterPatience(isStuck func() bool) {
+	a.host.After(a.patience(), func() {
+		if isStuck() {
+			a.abortAlone()
+			a.retry(a.nextPause())
+		}
+	})
+}
+
+func (a *attempt) patience() time.Duration {
+	return min(leastPatience+patienceInVotes*a.host.Now().Sub(a.began), mostPatience)
+}
+
+// TakeTurn is called when the commands before the block have been sent. isClear says that all have returned, and isAwaited that others wait behind it.
+func (t *Transaction) TakeTurn(isClear, isAwaited bool) (turn Turn) {
+	a := t.ready
+	if a == nil || a.phase != queued || t.answered {
+		return NotReady
+	}
+	a.isInStream = a.isOpen && a.pivot().slot == clustermap.SlotOf(t.firstKey) && (isAwaited || !isClear)
+	switch {
+	case a.isInStream:
+		turn = InStream
+		t.misdated = mostMisdated // a step that is refused says nothing of those before it
+	case isClear:
+		turn = Alone
+	default:
+		return NeedsClear
+	}
+	t.awaitsTurn, t.ready, a.phase = false, nil, preparing
+	t.goOn()
+	return turn
+}
