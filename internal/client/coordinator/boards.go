@@ -58,6 +58,13 @@ func (b *Boards) note(key []byte, h heat, now time.Time) {
 	}
 }
 
+func (b *Boards) isHot(key []byte, now time.Time) bool {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	known := b.byKey[string(key)]
+	return known.heat >= leastHot && known.until.After(now)
+}
+
 // mark gives each of an attempt's shares the heat of its hottest key.
 func (b *Boards) mark(a *attempt) {
 	b.mu.RLock()

@@ -9,6 +9,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // These recipes are for commands whose data flows from key to key. They run the command itself within one slot, with scratch keys
@@ -113,16 +114,20 @@ func kindAmong(lengths [][]byte) (*kind, int64) {
 	return nil, 0
 }
 
-// gather is for a command that only reads its keys after the first. It brings them to the slot of that one.
+// gather is for a command that only reads its keys after the first. It brings them to the slot of that one, or to a hot pivot.
 func gather(a *attempt, cmd *command.Command) []byte {
 	var remote [][]byte
-	standIns := map[string][]byte{}
+	standIns, home := map[string][]byte{}, cmd.Key
+	endsAtPivot := a.endsAtPivot(cmd) && mayEndIn(cmd, a.pivot().slot)
+	if endsAtPivot {
+		home = a.pivot().key
+	}
 	local := parse(cmd.ArgsRenaming(func(key []byte) []byte {
-		if command.SameSlot(key, cmd.Key) {
+		if command.SameSlot(key, home) {
 			return key
 		}
 		if standIns[string(key)] == nil {
-			standIns[string(key)], remote = a.scratchKey(cmd.Key, len(remote)), append(remote, key)
+			standIns[string(key)], remote = a.scratchKey(home, len(remote)), append(remote, key)
 		}
 		return standIns[string(key)]
 	}))
@@ -146,6 +151,15 @@ func gather(a *attempt, cmd *command.Command) []byte {
 		if k != nil {
 			writes, values = append(writes, k.writing(scratch[i], values[0])), values[1:]
 		}
+	}
+	if endsAtPivot {
+		for _, write := range writes {
+			a.leaveToPivot(write, twophase.Ending{IsUnshown: true})
+		}
+		local.Strict = cmd.Strict
+		a.leaveToPivot(local, twophase.Ending{})
+		a.leaveToPivot(newCommand("DEL", scratch...), twophase.Ending{IsUnshown: true})
+		return nil
 	}
 	mark := len(a.calls)
 	replies := a.try(append(writes, local, newCommand("DEL", scratch...))...)

@@ -121,7 +121,7 @@ func (a *attempt) letsDecisionWait() bool {
 // meetHotBoard makes the board's slot an unlocked pivot, if it may.
 func (a *attempt) meetHotBoard(s *share, refusal []byte) {
 	switch {
-	case s.isLockedInAnyOrder():
+	case a.locksInAnyOrder(s.slot), s.isLockedInAnyOrder() && (a.hasHotPivot || a.convoy != nil):
 		a.noteRefusal(errorReply(errLocksHotBoard))
 	case a.hasHotPivot:
 		a.noteRefusal(refusal)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"strings"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -16,19 +17,18 @@ const cureInAnyOrder = "a command or script whose own keys span slots would lock
 
 const errLocksHotBoard = command.ErrLocksHotBoard + cureInAnyOrder
 
-// isLockedInAnyOrder also looks at the commands that have yet to be dealt out.
+// locksInAnyOrder reports whether a command across slots would lock a slot even as the pivot.
+func (t *Transaction) locksInAnyOrder(slot clustermap.Slot) bool {
+	return slices.ContainsFunc(t.Commands, func(cmd command.Command) bool { return spansSlot(&cmd, slot) && !mayEndIn(&cmd, slot) })
+}
+
+func spansSlot(cmd *command.Command, slot clustermap.Slot) bool {
+	return cmd.SpansSlots() && slices.ContainsFunc(slices.Collect(cmd.Keys()), func(key []byte) bool { return clustermap.SlotOf(key) == slot })
+}
+
+// isLockedInAnyOrder is for a slot that is not hot. It also looks at the commands that have yet to be dealt out.
 func (s *share) isLockedInAnyOrder() bool {
-	for _, cmd := range s.attempt.Commands {
-		if !cmd.SpansSlots() {
-			continue
-		}
-		for key := range cmd.Keys() {
-			if clustermap.SlotOf(key) == s.slot {
-				return true
-			}
-		}
-	}
-	return s.mustLock
+	return s.mustLock || slices.ContainsFunc(s.attempt.Commands, func(cmd command.Command) bool { return spansSlot(&cmd, s.slot) })
 }
 
 // withCure returns a refusal of the share, with advice that works.

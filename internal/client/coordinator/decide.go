@@ -41,6 +41,7 @@ func (a *attempt) decide() {
 	var err error
 	if pivot.isDeferred {
 		err = pivot.encode(block)
+		step.Endings = a.endings
 		step.RefusalAfter, _ = slices.BinarySearch(pivot.calls, a.failedAt)
 		a.timeDecision(&step)
 	}

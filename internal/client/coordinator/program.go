@@ -9,6 +9,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // A recipe runs a command that spans slots as commands that don't, and returns its reply. The nodes' own handlers
@@ -23,18 +24,22 @@ var recipes = map[string]recipe{
 	"bzpopmin": popFromFirst, "bzpopmax": popFromFirst, "bzmpop": popFromFirst,
 	"rename": relayValue, "renamenx": relayValue, "copy": relayValue,
 	"lmove": relayListElement, "rpoplpush": relayListElement, "smove": relaySetMember,
-	"sunion": gather, "sinter": gather, "sdiff": gather, "sintercard": gather,
-	"zunion": gather, "zinter": gather, "zdiff": gather, "zintercard": gather,
-	"sunionstore": gather, "sinterstore": gather, "sdiffstore": gather,
-	"zunionstore": gather, "zinterstore": gather, "zdiffstore": gather, "zrangestore": gather,
-	"lcs": gather, "bitop": gather, "pfcount": gather, "pfmerge": gather, "geosearchstore": gather,
-
 	"xread": readEachStream, "xreadgroup": readEachStream,
+}
+
+// gathered has the commands whose recipe is gather.
+var gathered = map[string]bool{
+	"sunion": true, "sinter": true, "sdiff": true, "sintercard": true, "zunion": true, "zinter": true, "zdiff": true, "zintercard": true,
+	"sunionstore": true, "sinterstore": true, "sdiffstore": true, "zunionstore": true, "zinterstore": true, "zdiffstore": true, "zrangestore": true,
+	"lcs": true, "bitop": true, "pfcount": true, "pfmerge": true, "geosearchstore": true,
 }
 
 func recipeOf(spec *command.Spec) recipe {
 	if spec.Merge != command.NoMerge {
 		return splitAndMerge
+	}
+	if gathered[spec.Name] {
+		return gather
 	}
 	return recipes[spec.Name]
 }
@@ -52,6 +57,9 @@ type program struct {
 	waits    int
 	// scripts counts those that have been dealt out, so that each has a seed of its own.
 	scripts uint64
+	// endings are those of the pivot's calls. leftToPivot is set once the command that is being dealt out has such a call for its reply.
+	endings     []twophase.Ending
+	leftToPivot *reply
 }
 
 // stopped is the panic that unwinds the program of an attempt that has ended.
@@ -138,6 +146,10 @@ func (a *attempt) dealOne(cmd *command.Command) reply {
 	}
 	a.mergeAll()
 	given := a.runAcrossSlots(cmd)
+	if left := a.leftToPivot; left != nil {
+		a.leftToPivot = nil
+		return *left
+	}
 	if a.PopsAgain && resp.IsNull(given) {
 		a.quit(resp.AppendNullArray(nil))
 	}
@@ -166,6 +178,9 @@ func (a *attempt) runAcrossSlots(cmd *command.Command) []byte {
 func (a *attempt) queueLocking(cmd *command.Command) {
 	i := a.queue(cmd)
 	s := a.calls[i].share
+	if s == a.pivot() && len(a.endings) > 0 {
+		a.quit(errorReply(errLocksHotBoard))
+	}
 	s.isDeferred, s.mustLock = false, true
 }
 

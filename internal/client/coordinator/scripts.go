@@ -9,23 +9,38 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // An Interpreter runs the script of a command, and returns its protocol-neutral reply. It passes each of the script's
 // commands to call, whose panics it must let through. With an error, the whole block changes nothing.
 type Interpreter func(script *command.Command, seed uint64, call func(*command.Command) []byte) ([]byte, error)
 
+// reachedPivot is the panic that ends the coordinator's part of a script.
+type reachedPivot struct{}
+
 // runScript leaves a script's writes in place after its own error, as a node does.
 func (a *attempt) runScript(script *command.Command) []byte {
+	defer catch(reachedPivot{})
+	var locked [][]byte
+	endsAtPivot := a.endsAtPivot(script)
 	for key := range script.Keys() {
-		a.queueLocking(holding(key))
+		if !endsAtPivot || !a.isInPivot(key) {
+			locked = append(locked, key)
+			a.queueLocking(holding(key))
+		}
 	}
 	a.scripts++
-	reply, err := a.Interpreter(script, xxh3.Hash(a.scratchName)+a.scripts, func(cmd *command.Command) []byte {
-		reply := a.runForScript(script, cmd)
+	ending := twophase.Ending{Seed: xxh3.Hash(a.scratchName) + a.scripts}
+	reply, err := a.Interpreter(script, ending.Seed, func(cmd *command.Command) []byte {
+		if a.endsAtPivot(cmd) {
+			a.endScript(script, ending)
+		}
+		hash, reply := twophase.HashOfCall(cmd.Args), a.runForScript(locked[0], cmd)
 		if command.RefusalIn(reply) == command.Withheld {
 			a.quit(reply)
 		}
+		ending.Voted = append(ending.Voted, twophase.VotedCall{Hash: hash, Reply: reply})
 		return reply
 	})
 	switch {
@@ -37,7 +52,22 @@ func (a *attempt) runScript(script *command.Command) []byte {
 	return errorReply(err)
 }
 
-func (a *attempt) runForScript(script, borrowed *command.Command) []byte {
+// endScript does not return. The pivot's key stands in for the script's others, since a step may name only keys of its slot.
+func (a *attempt) endScript(script *command.Command, ending twophase.Ending) {
+	local := parse(script.ArgsRenaming(func(key []byte) []byte {
+		if a.isInPivot(key) {
+			return key
+		}
+		return a.pivot().key
+	}))
+	ending.Keys, _ = script.ScriptInput()
+	local.Strict = script.Strict
+	a.leaveToPivot(local, ending)
+	panic(reachedPivot{})
+}
+
+// runForScript runs a command without keys in the slot of home, which the script has locked.
+func (a *attempt) runForScript(home []byte, borrowed *command.Command) []byte {
 	args := make([][]byte, len(borrowed.Args))
 	for i, arg := range borrowed.Args {
 		args[i] = bytes.Clone(arg)
@@ -46,9 +76,9 @@ func (a *attempt) runForScript(script, borrowed *command.Command) []byte {
 	case cmd.Spec.Is(command.ReadsVersion) && slices.ContainsFunc(slices.Collect(cmd.Keys()), a.mayHaveChanged):
 		a.quit(errorReply(errVersionUnsettled))
 	case cmd.Spec.DescribesSubscriptions():
-		return a.try(parse(append([][]byte{[]byte("EVAL_RO"), []byte(callingScript), []byte("1"), script.Key}, args...)))[0]
-	case !cmd.HasKey: // the script's own slot is locked already, which the pivot's need not be
-		i := a.queueIn(a.shareOf(script.Key), cmd)
+		return a.try(parse(append([][]byte{[]byte("EVAL_RO"), []byte(callingScript), []byte("1"), home}, args...)))[0]
+	case !cmd.HasKey:
+		i := a.queueIn(a.shareOf(home), cmd)
 		a.awaitVotes()
 		return a.calls[i].reply
 	case !cmd.SpansSlots():

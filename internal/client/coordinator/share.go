@@ -134,6 +134,9 @@ func (a *attempt) begin() {
 		s := a.shareOf(watch.Key)
 		s.watches, s.isStale = append(s.watches, watch), true
 	}
+	if a.isProgram && a.leavesKnownBoard() {
+		return
+	}
 	if a.isProgram {
 		a.startProgram()
 	} else {

@@ -86,7 +86,7 @@ func (x *execution) runPivot(requests []idtable.Request) (committed bool) {
 		if s.IsOpen {
 			x.out.Body = twophase.Receipt{Attempt: s.Attempt, Replies: x.out.Body}.Append(x.out.Body[:0])
 		} else {
-			x.joinReplies(s.Around)
+			x.joinReplies(s)
 		}
 		if len(s.Writers) > 0 && !x.recordCommit() {
 			return false
@@ -115,15 +115,17 @@ func (x *execution) recordCommit() (recorded bool) {
 }
 
 // joinReplies turns the array of the share's replies into the reply of the whole block.
-func (x *execution) joinReplies(around [][]byte) {
+func (x *execution) joinReplies(s *twophase.Step) {
 	own, _ := resp.ArrayElements(x.out.Body)
 	own = x.tx.Clone(own)
 	x.out.Discard()
-	x.out.Stored(around[0])
-	for _, piece := range around[1:] {
+	x.out.Stored(s.Around[0])
+	for i, pieces := 0, s.Around[1:]; len(pieces) > 0; i++ {
 		var reply []byte
-		reply, own, _ = resp.CutValue(own)
-		x.out.Stored(reply)
-		x.out.Stored(piece)
+		if reply, own, _ = resp.CutValue(own); s.Shows(i) {
+			x.out.Stored(reply)
+			x.out.Stored(pieces[0])
+			pieces = pieces[1:]
+		}
 	}
 }

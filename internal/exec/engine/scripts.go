@@ -10,12 +10,14 @@ import (
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/twophase"
 	"lanternfall.example/tallow/internal/script"
 )
 
 const (
-	errOtherSlot command.Error = "ERR Script attempted to access keys that do not hash to the same slot; give its keys one {hash tag}"
-	errNoSlot    command.Error = "ERR Script attempted to access a key, but declares none; pass one of its slot in KEYS"
+	errOtherSlot   command.Error = "ERR Script attempted to access keys that do not hash to the same slot; give its keys one {hash tag}"
+	errLeavesPivot               = command.ErrLocksHotBoard + "have a script use that slot last, or give its keys one {hash tag}"
+	errNoSlot      command.Error = "ERR Script attempted to access a key, but declares none; pass one of its slot in KEYS"
 )
 
 // Scripts returns the scripts that the node has run lately. Any goroutine may use it.
@@ -29,6 +31,9 @@ type scriptHost struct {
 	x       *execution
 	outer   *command.Command
 	request script.Request
+	// isEnding says that the script has begun at a coordinator, and voted has the commands that it has yet to repeat.
+	isEnding bool
+	voted    []twophase.VotedCall
 	// replies is the buffer for those of the script's commands.
 	replies []byte
 	// detached says that the script is off the core, and untold counts its steps that the Tx has yet to hear of.
@@ -56,12 +61,27 @@ func (x *execution) runScript(cmd *command.Command) {
 	h.request = script.Request{Seed: cmp.Or(cmd.ScriptSeed(), x.scope.Seed), ReadOnly: !cmd.Spec.Is(command.Write), Logs: x.reply != nil}
 	h.request.ReadsMayPublish = x.call.Writes && x.scope.Level() < sinceReadsCannotPublish
 	h.request.Keys, h.request.Args = cmd.ScriptInput()
+	if e := x.endingOf(cmd); e != nil {
+		h.isEnding, h.voted, h.request.Seed, h.request.Keys = true, e.Voted, e.Seed, e.Keys
+	}
 	h.request.Restrictions, h.request.OnDenial = cmd.Restrictions(), x.OnDenial
 	defer func() { *h = scriptHost{replies: buffers.Reuse(h.replies, maxIdleReplyBytes)} }()
 	defer x.tx.Attach()
 	if refusal := program.Run(h, &h.request, h.deliver); refusal != "" {
 		panic(scriptStopped(refusal))
 	}
+}
+
+// endingOf returns nil unless a script of the call ends one across slots.
+func (x *execution) endingOf(cmd *command.Command) *twophase.Ending {
+	if s := x.call.Step; s != nil {
+		for i := range s.Endings {
+			if e := &s.Endings[i]; &x.call.Commands[e.Command] == cmd {
+				return e
+			}
+		}
+	}
+	return nil
 }
 
 // visitForScript bounds the work of all of a block's scripts together, as that of its commands is.
@@ -143,11 +163,20 @@ func (h *scriptHost) deliver(reply []byte)           { h.onCore().out.Stored(rep
 // Call builds the whole reply on every replica, since the script depends on it.
 func (h *scriptHost) Call(cmd *command.Command) []byte {
 	x := h.onCore()
+	if len(h.voted) > 0 {
+		voted := h.voted[0]
+		if h.voted = h.voted[1:]; voted.Hash != twophase.HashOfCall(cmd.Args) {
+			panic(scriptStopped(errLeavesPivot))
+		}
+		return voted.Reply
+	}
 	outer := x.out
 	defer func() { x.out, x.scope.InScript = outer, false }()
 	x.scope.InScript = true
 	x.out = handler.Output{Mode: handler.Whole, Body: h.replies[:0], Owner: x.tx, Limit: x.scriptReplyLimit()}
-	if refusal := h.check(cmd); refusal != "" {
+	if refusal := h.check(cmd); refusal != "" && h.isEnding {
+		panic(scriptStopped(errLeavesPivot))
+	} else if refusal != "" {
 		x.out.Error(refusal)
 	} else {
 		x.habits.note(h.outer, cmd)

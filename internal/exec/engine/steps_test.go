@@ -510,3 +510,23 @@ func TestLaterRoundChargesOldStringsAsItsFinishDoes(t *testing.T) {
 	a.finish(true)
 	n.expect("EXISTS {p}wallet", ":1")
 }
+
+func TestScriptThatEndsAtItsPivotKeepsToItsCourse(t *testing.T) {
+	const script = "EVAL redis.call('zincrby',KEYS[2],redis.call('get',KEYS[1]),'m')return(ARGV[1])and(redis.call('get',KEYS[1])) 2 board board "
+	n := newSteppingNode(t)
+	for i, c := range []struct{ argument, votedFor, want string }{
+		{"", "bonus", "committed *[_]"},
+		{"again", "bonus", "aborted -ERR a block across slots never locks..."},
+		{"", "other", "aborted -ERR a block across slots never locks..."},
+	} {
+		a := n.attempt(fmt.Sprint(i), "ZCARD board")
+		step, hash := a.step, twophase.HashOfCall([][]byte{[]byte("get"), []byte(c.votedFor)})
+		step.Kind, step.Slot, step.Around = twophase.Decide, step.Pivot, [][]byte{resp.AppendArray(nil, 1), nil}
+		step.Endings = []twophase.Ending{{
+			Keys: [][]byte{[]byte("bonus"), []byte("board")}, Voted: []twophase.VotedCall{{Hash: hash, Reply: resp.AppendBulk(nil, []byte("5"))}},
+		}}
+		a.send(step, n.block(splitBlock(script+c.argument)...), c.want)
+		n.expect("ZSCORE board m", ",5")
+	}
+	n.expectSameOnBackup()
+}

@@ -71,6 +71,8 @@
 //   - G8: A block in a gateway's pipeline opens its shares at once. Its Decide goes behind the connection's earlier commands to that
 //     partition, and stops the log unless it commits, so that later ones are refused. Any other way to its end waits until
 //     the earlier ones have returned, and holds up the later (client/coordinator/turn.go, front/pipeline/spread.go).
+//   - G9: A script across slots that comes to a hot pivot ends there: the Decide runs it again, with the other slots' votes for its
+//     first replies, and refuses the block if it then leaves the slot. A union or intersection ends there on scratch keys (ending.go).
 //
 // Why that is strictly serializable: a block takes effect at its Decide, when all its keys are held. Blocks of different pivots never
 // hold a key together, and those of one run in its log's order, so each slot shows a prefix of that order. A share that a call passes

@@ -75,15 +75,29 @@ func (s *Step) isSound(share *command.Call) bool {
 			return s.ID == nil
 		}
 		if s.IsOpen {
-			return (s.ID != nil || !share.HasEffect()) && s.ownsID() && len(s.Writers) > 0 && len(s.Refusal) == 0 && !s.MayLag
+			return (s.ID != nil || !share.HasEffect()) && s.ownsID() && len(s.Writers) > 0 && len(s.Refusal)+len(s.Endings) == 0 && !s.MayLag
 		}
-		needsID := len(s.Writers) > 0 || share.HasEffect()
-		return (s.ID != nil || !needsID) && s.ownsID() && s.hasWholeReply(len(share.Commands))
+		needsID, shown := len(s.Writers) > 0, 0
+		for i := range share.Commands {
+			if s.Shows(i) {
+				needsID, shown = needsID || share.Commands[i].HasEffect(), shown+1
+			}
+		}
+		return (s.ID != nil || !needsID) && s.ownsID() && s.hasWholeReply(shown) && !slices.ContainsFunc(s.Endings, hasBadVote)
 	case GiveUp:
 		return isBare && s.ownsID()
 	default:
 		return isBare && len(s.Attempts) <= MaxForgotten && len(share.StepHeader) <= MaxShareBytes
 	}
+}
+
+func hasBadVote(e Ending) bool {
+	return slices.ContainsFunc(e.Voted, func(voted VotedCall) bool { return !isOneValue(voted.Reply) })
+}
+
+func isOneValue(reply []byte) bool {
+	_, rest, ok := resp.CutValue(reply)
+	return ok && len(rest) == 0
 }
 
 func (s *Step) ownsID() bool { return s.ID == nil || clustermap.SlotOf(s.Key) == s.Slot }
@@ -96,6 +110,5 @@ func (s *Step) hasWholeReply(commands int) bool {
 	if len(reply) == 0 && (len(s.Around) == 1 || len(s.Around) == commands+1) {
 		reply = bytes.Join(s.Around, standIn)
 	}
-	_, rest, ok := resp.CutValue(reply)
-	return ok && len(rest) == 0
+	return isOneValue(reply)
 }

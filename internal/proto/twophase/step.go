@@ -97,6 +97,8 @@ type Step struct {
 	// that of a guard, or of one of its first RefusalAfter commands.
 	Refusal      []byte
 	RefusalAfter int
+	// Endings are in the order of their commands.
+	Endings []Ending
 	// Restores is the least of the votes', or zero without any.
 	Restores uint64
 
@@ -121,7 +123,7 @@ func (s *Step) IsTimed() bool { return s.Time != 0 || s.Span != Span{} }
 //
 //	any      | kind | flags | slot | attempt | era | age | first key | fingerprint | key set |   the last three with a request ID only
 //	Prepare  | pivot | round |
-//	Decide   | restores | refusal after | refusal | count | writer ... | count | piece ... |
+//	Decide   | restores | refusal after | refusal | count | writer ... | count | piece ... | endings, if flagged |
 //	Finish   | time | after | keep |   if it is open
 //	Forget   | count | attempt ... |
 //	timed    | time | from | until | clock | shows clock | trace |   after those of a Prepare or a Decide
@@ -136,6 +138,7 @@ const (
 	flagOpen
 	flagMayHoldBoard
 	flagInStream
+	flagEndings
 )
 
 func flagIf(set bool, flag uint64) uint64 {
@@ -150,7 +153,7 @@ func (s *Step) AppendPayload(dst []byte, share *command.Block) []byte {
 	var buffer [512]byte
 	flags := flagIf(s.Wait, flagWait) | flagIf(s.Commit, flagCommit) | flagIf(s.HoldsData, flagHoldsData) | flagIf(s.Swept, flagSwept)
 	flags |= flagIf(s.IsTimed(), flagTimed) | flagIf(s.MayLag, flagMayLag) | flagIf(s.IsTrial, flagTrial)
-	flags |= flagIf(s.IsOpen, flagOpen) | flagIf(s.MayHoldBoard, flagMayHoldBoard) | flagIf(s.IsInStream, flagInStream)
+	flags |= flagIf(s.IsOpen, flagOpen) | flagIf(s.MayHoldBoard, flagMayHoldBoard) | flagIf(s.IsInStream, flagInStream) | flagIf(len(s.Endings) > 0, flagEndings)
 	header := wire.AppendBytes(wire.AppendUint(buffer[:0], uint64(s.Kind), flags, uint64(s.Slot)), s.Attempt)
 	header = wire.AppendUint(header, uint64(s.Era), uint64(s.Age))
 	if len(s.ID) > 0 {
@@ -162,6 +165,9 @@ func (s *Step) AppendPayload(dst []byte, share *command.Block) []byte {
 	case Decide:
 		header = wire.AppendBytes(wire.AppendUint(header, s.Restores, uint64(s.RefusalAfter)), s.Refusal)
 		header = appendStrings(appendSlots(header, s.Writers), s.Around)
+		if len(s.Endings) > 0 {
+			header = appendEndings(header, s.Endings)
+		}
 	case Finish:
 		if s.IsOpen {
 			header = wire.AppendUint(wire.AppendBytes(wire.AppendUint(header, uint64(s.Turn.Time)), s.Turn.After), uint64(s.Keep))
@@ -195,6 +201,9 @@ func (s *Step) Decode(c *command.Call) error {
 	case Decide:
 		s.Restores, s.RefusalAfter, s.Refusal = in.Uint(), int(readBelow(&in, uint64(len(c.Commands))+1)), in.Bytes()
 		s.Writers, s.Around = readSlots(&in, s.Writers), readStrings(&in, s.Around)
+		if flags&flagEndings != 0 {
+			s.Endings = readEndings(&in, len(c.Commands))
+		}
 	case Finish:
 		if s.IsOpen {
 			s.Turn, s.Keep = Turn{readTime(&in), in.Bytes()}, readTime(&in)

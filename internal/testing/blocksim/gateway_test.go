@@ -37,7 +37,7 @@ const errTimedOut command.Error = "CLUSTERDOWN timed out"
 func (w *world) coordinate(op *operation, done func(coordinator.Result)) {
 	g := &gateway{world: w, process: w.nextProcess(), op: op, done: done}
 	transaction := coordinator.New(g, coordinator.Request{
-		Watches: op.watches, Commands: op.commands, HidesOwnID: true, Lines: &g.lines, Crossings: &g.crossings, Boards: &g.boards,
+		Watches: op.watches, Commands: op.commands, HidesOwnID: true, Lines: &g.lines, Crossings: &g.crossings, Boards: &g.boards, Interpreter: w.machine.interpret,
 	})
 	g.gateways, w.history.gateways[transaction] = append(g.gateways, g), g
 	transaction.Start()

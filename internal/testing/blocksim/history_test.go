@@ -137,7 +137,7 @@ func (h *history) checkFirstRun(op *operation, reply []byte) {
 }
 
 func keysOf(cmd *command.Command) iter.Seq[[]byte] {
-	if cmd.Spec.Is(command.RunsScript) { // it has its undeclared keys as arguments
+	if cmd.Spec.Is(command.RunsScript) && !cmd.SpansSlots() { // it has its undeclared keys as arguments
 		return slices.Values(cmd.Args[3:])
 	}
 	return cmd.Keys()
@@ -172,6 +172,9 @@ func (h *history) mayFailEitherWay(op *operation, reply []byte) bool {
 func (h *history) outcomeOf(op *operation) []byte {
 	if slices.ContainsFunc(op.guards, h.hasChanged) {
 		return resp.AppendError(nil, "a guard fails")
+	}
+	if slices.ContainsFunc(op.commands, isScriptAcrossSlots) {
+		return h.runOneByOne(op.commands)
 	}
 	var block command.Block
 	for _, cmd := range op.commands {

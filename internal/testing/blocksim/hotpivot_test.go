@@ -21,6 +21,15 @@ var blocksBesideHotBoard = [][]string{
 	{"SET {ana}ticket $n PX 1", "COPY {ben}ticket max REPLACE", "PERSIST max", "PERSIST {ana}ticket"},
 }
 
+// The script scores unless its first key has the member.
+const scoring = "EVAL return(redis.call('sismember',KEYS[1],'ana')==0)and(redis.call('incr',KEYS[3]))and(redis.call('zincrby',KEYS[2],ARGV[1],'ana')) 3 "
+
+var blocksEndingAtHotBoard = [][]string{
+	{"SADD $g ana", "ZINTER 2 $g " + hotBoard + " WITHSCORES"},
+	{"ZINTERCARD 2 " + hotBoard + " $g", "SREM $g ana", "ZINCRBY " + hotBoard + " $n ana"},
+	{scoring + "$g " + hotBoard + " eve $n", "GET eve"},
+}
+
 // refusalOfHotBoard returns the answer to a Prepare that names a hot board, or nil.
 func (p *partition) refusalOfHotBoard(r *request) []byte {
 	if r.Step == nil || r.Step.Kind != twophase.Prepare || r.Step.IsOpen && r.Step.MayHoldBoard {
@@ -43,6 +52,9 @@ func (w *world) drawBesideHotBoard() *operation {
 	lines := []string{w.fill("ZINCRBY " + hotBoard + " $n ana")}
 	for _, form := range pick(w, blocksBesideHotBoard...) {
 		lines = append(lines, w.fill(form))
+	}
+	if w.IntN(4) == 0 {
+		lines = w.fillAll(pick(w, blocksEndingAtHotBoard...)...)
 	}
 	op := w.newOperation(pick(w, nil, w.newID()), lines...)
 	op.keepsOrder, op.mayFindNoInstant = true, slices.ContainsFunc(op.commands, func(cmd command.Command) bool { return cmd.SpansSlots() })

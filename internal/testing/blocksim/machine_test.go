@@ -11,7 +11,9 @@ import (
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/script"
 )
 
 // A machine is an engine that holds all of a world's partitions, and serves one world after another.
@@ -96,6 +98,24 @@ func (m *machine) complete(id clustermap.PartitionID, c *call.Call, proceed func
 			return progress
 		}
 	}
+}
+
+// A scriptRun is a script.Host without limits.
+type scriptRun func(*command.Command) []byte
+
+func (r scriptRun) Call(cmd *command.Command) []byte { return r(cmd) }
+func (scriptRun) Step(int)                           {}
+func (scriptRun) Charge(int64)                       {}
+func (scriptRun) Compute(_ int, work func())         { work() }
+func (scriptRun) Detach()                            {}
+
+// interpret is a coordinator.Interpreter.
+func (m *machine) interpret(cmd *command.Command, seed uint64, run func(*command.Command) []byte) (reply []byte, _ error) {
+	program, _ := m.Scripts().Compile(script.NewSource(cmd.Args[1]), settings.Level)
+	request := script.Request{Seed: seed}
+	request.Keys, request.Args = cmd.ScriptInput()
+	program.Run(scriptRun(run), &request, func(whole []byte) { reply = bytes.Clone(whole) })
+	return reply, nil
 }
 
 // move replaces a partition with a copy that has been through a snapshot's stream.

@@ -8,6 +8,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -117,6 +118,24 @@ func (h *history) runSerially(payload []byte) []byte {
 	var reply call.Reply
 	h.machine.apply(serialPartition, call.Entry{Time: origin}, call.New(payload), &reply)
 	return reply.Body
+}
+
+func isScriptAcrossSlots(cmd command.Command) bool {
+	return cmd.Spec.Is(command.RunsScript) && cmd.SpansSlots()
+}
+
+// runOneByOne is for a block with such a script, which no engine would run whole.
+func (h *history) runOneByOne(commands []command.Command) []byte {
+	runOne := func(cmd *command.Command) []byte { return h.runSerially(cmd.AppendPayload(nil)) }
+	replies := resp.AppendArray(nil, len(commands))
+	for _, cmd := range commands {
+		if cmd.RequestID = nil; isScriptAcrossSlots(cmd) {
+			replies = append(replies, must(h.machine.interpret(&cmd, 1, runOne))...)
+		} else {
+			replies = append(replies, runOne(&cmd)...)
+		}
+	}
+	return replies
 }
 
 func (h *history) ask(line string) resp.Value {
