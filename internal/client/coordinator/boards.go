@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -21,6 +22,8 @@ type Boards struct {
 	byKey map[string]knownHeat
 	// hotUntil is when the last hot one is forgotten.
 	hotUntil time.Time
+	// votingUntil is set for a while, in Unix milliseconds, when a partition is too old to open a share.
+	votingUntil atomic.Int64
 }
 
 // A heat is unknown, cold, or else a hot board's size, rounded so that clients agree on it.

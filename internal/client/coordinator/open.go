@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -65,7 +66,9 @@ func (a *attempt) settleOpenness() (goesOn bool) {
 			opened++
 		}
 	}
-	if a.isOpen = opened > 0; !a.isOpen && !a.awaitsTurn {
+	if a.isOpen = opened > 0; !a.isOpen && a.awaitsTurn {
+		a.Boards.votingUntil.Store(a.began.Add(time.Second).UnixMilli())
+	} else if !a.isOpen {
 		return true
 	}
 	a.votes = !a.isOpen || a.writes && a.voteBytes > longestOpenReplies // in a pipeline, only open shares may be held before the block's turn

@@ -150,7 +150,7 @@ func (a *attempt) begin() {
 			return
 		}
 		a.avoidCrossing()
-		a.isOpen = canOpen && a.pivot().isDeferred && a.pivotsOnBoard()
+		a.isOpen = canOpen && a.Boards.votingUntil.Load() < a.began.UnixMilli() && a.pivot().isDeferred && a.pivotsOnBoard()
 	}
 	if a.isOpen || !a.waitsForTurn(a.advance) {
 		a.advance()
