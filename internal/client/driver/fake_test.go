@@ -37,6 +37,8 @@ type fakeCluster struct {
 	mu      sync.Mutex
 	version clustermap.Version
 	primary int
+	// edges is the answer to TALLOW EDGES.
+	edges string
 	// handle, if set, takes the calls and probes instead of the channels.
 	handle func(call)
 }
@@ -181,13 +183,13 @@ func (n *fakeNode) dispatch(c call) {
 		return
 	}
 	n.cluster.mu.Lock()
-	handle := n.cluster.handle
+	handle, edges := n.cluster.handle, n.cluster.edges
 	n.cluster.mu.Unlock()
 	switch text := c.String(); {
 	case text == "TALLOW TIME":
 		c.reply(fmt.Sprintf(":%d", time.Now().Add(n.cluster.clockLead).UnixMilli()))
 	case text == "TALLOW TAGGED" || text == "TALLOW PIECES" || text == "TALLOW RUNS" || text == "TALLOW AGAIN" || text == "TALLOW CONCURRENT" ||
-		text == "AUTH right" && !n.denies.Load() || text == "PING":
+		text == "TALLOW EDGE" || text == "AUTH right" && !n.denies.Load() || text == "PING":
 		c.reply("+OK")
 	case c.args[0] == "EXISTS" && !n.cluster.showsPreflights.Load():
 		c.reply(":1")
@@ -205,6 +207,8 @@ func (n *fakeNode) dispatch(c call) {
 			cluster++
 		}
 		c.reply(strings.TrimSuffix(n.cluster.routes(cluster, clustermap.Version(have)), "\r\n"))
+	case strings.HasPrefix(text, "TALLOW EDGES"):
+		c.reply(edges)
 	case text == "TALLOW PROBE":
 		c.reply("+OK")
 	case strings.HasPrefix(text, "TALLOW WATCH"):

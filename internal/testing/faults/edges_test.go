@@ -69,11 +69,15 @@ func (r *rig) freshnessWitness() witness {
 	}}
 }
 
+func (r *rig) edgeWitnesses() []witness {
+	return append(slices.Concat(r.orderWitnesses(), r.watchWitnesses()), r.freshnessWitness())
+}
+
 func TestEdgesThroughEachFault(t *testing.T) {
 	t.Parallel()
 	const wanted = 4 // so that some pull from others
 	r := startWithEdges(t, 7, wanted, 1)
-	defer r.summon([]witness{r.freshnessWitness()})()
+	defer r.summon(r.edgeWitnesses())()
 	r.await("an edge's copy feeds another's", func() bool {
 		return slices.ContainsFunc(r.Nodes, func(node *process) bool {
 			info, err := ask(node, time.Second, "INFO", "copies")
@@ -124,7 +128,7 @@ func TestEdgesUnderRandomFaults(t *testing.T) {
 	seed, rounds := uint64(setting(t, "TALLOW_TEST_SEED", 1)), setting(t, "TALLOW_TEST_ROUNDS", 2)
 	t.Parallel()
 	r := startWithEdges(t, 5, 3, seed)
-	defer r.summon([]witness{r.freshnessWitness()})()
+	defer r.summon(r.edgeWitnesses())()
 	random := rand.New(rand.NewPCG(seed, 2))
 	for round := range rounds {
 		r.copyRecordedSets(3)

@@ -56,7 +56,7 @@ func (r *rig) orderWitness(via string, run func(ctx context.Context, key string)
 	lists := 0
 	return witness{"pipeline order through " + via, func(ctx context.Context) error {
 		lists++
-		key := fmt.Sprint("order:", via, lists)
+		key := r.tagged(fmt.Sprint("order:", via, lists))
 		replies := run(ctx, key)
 		list, err := r.client.LRange(ctx, key, 0, -1)
 		if err != nil {
@@ -90,7 +90,7 @@ func checkOrder(replies []pipelineReply, list []string) (unanswered error) {
 
 // watchWitnesses compete to raise one counter under WATCH, so no two may win the same number.
 func (r *rig) watchWitnesses() []witness {
-	const key = "watched"
+	key := r.tagged("watched")
 	r.expect("+OK", "SET", key, 0)
 	var winners sync.Map
 	compete := func(via string, raise func(ctx context.Context) (int64, error)) witness {

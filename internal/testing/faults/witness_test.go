@@ -126,8 +126,22 @@ func (r *rig) directWay() way {
 	}
 	return way{"a node", func(key string) *redis.Client {
 		_, _ = r.client.Exists(r.t.Context(), key) // which finds the primary, if there is one
-		return clients[r.client.Primary(key)]
+		primary := clients[r.client.Primary(key)]
+		if r.hashTag != "" {
+			if edge, isMoved := redis.IsMovedError(primary.Exists(r.t.Context(), key).Err()); isMoved {
+				return clients[edge]
+			}
+		}
+		return primary
 	}}
+}
+
+// tagged gives a key the hash tag of the recorded keys, if they have one.
+func (r *rig) tagged(key string) string {
+	if r.hashTag == "" {
+		return key
+	}
+	return "{" + r.hashTag + "}" + key
 }
 
 func (r *rig) ways() []way { return []way{r.gatewayWay(), r.directWay()} }
