@@ -16,15 +16,32 @@ One small machine takes about 105,000 packets a second, and a request with its r
 | Whose edge | By the client's host, or in turn for a host with over a sixteenth of an edge's share | By host alone: a few large hosts spread badly. By connection alone: each fetch of the slots would move the client |
 | When an edge is cut off | Its primary has not answered `PING` for 2 s of an active epoch | A read of the partition: one long command would close all edges, and send every client to the primary |
 | When edges are added | Each client of an old edge is dealt again, once | Leaving them: every edge accepts the slot, so nobody would ever move |
+| Memory for copies | What the node's own sorted sets leave of its heap, less a tenth of `--memory`. Without room it relays | A fixed share, which every node that is no edge would waste |
+| Links to the primary | One for all of an edge's loops, with its batches spaced so that all edges together fit the primary's machine | One for each loop, each sending at once: the primary's packets then rise with the number of edges |
 
 ## How many
 
 The controllers go by the requests of clients that could use an edge, sampled at all nodes. They count reads, and writes that begin a packet, since edges spare the primary nothing of a deep pipeline of writes.
 A node is taken to be comfortable with 15,000 of those for each core, and a machine with 45,000 packets for each four cores. Those are half of what a prototype's edge of two cores and such a machine could do. Nothing tells a machine's true limit on packets.
 
+## What it spares the primary
+
+`tallow bench event` at 30,000 requests a second, a quarter of them updates, from 1,000 stock clients on 500,000 members. Each node had one core of a busy machine, and each row is one run.
+
+| edges | the primary's CPU for a request | its packets for a request |
+| --- | --- | --- |
+| none | 20 to 26 µs | 1.7 to 2.1 |
+| 2 that only relay | 15.6 µs | 0.62 |
+| 4 that only relay | 19.2 µs | 1.07 |
+| 2 with copies and spacing | 13.6 µs | 0.43 |
+| 4 with copies and spacing | 13.0 µs | 0.51 |
+
 ## Limits
 
 - node-redis waits 5 s for a node that has died before it fetches the slots again, for an edge as for a primary.
 - `PUBSUB SHARDNUMSUB` counts a node's own subscribers, and a hot slot's are now at several.
 - `tallow top` counts a relayed request at both nodes.
+- Only the keys that the map lists, four at most, are pulled through other edges. An edge pulls any other hot key of the slot from the primary.
+- An edge that holds the partition has the board twice.
+- The simulator plays the controllers' side, and found that an edge which became primary before it opened stayed listed. Relaying is tested only with real processes.
 - While the controllers are down, a dead edge stays in `CLUSTER SLOTS`.
