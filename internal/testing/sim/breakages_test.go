@@ -75,6 +75,8 @@ var scripted = map[string]string{
 
 	"R19 a committed entry waits for a slow backup's round": "backup_with_a_slow_disk_is_sent",
 
+	"the machines that are heard decide the time": "wrong_clock_is_heard",
+
 	"R4 an earlier round confirms a read": "idle_primary_is_deposed",
 
 	"a backup joins only when it is four ticks behind":      "distant_backup_rejoins",

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
@@ -13,6 +14,13 @@ var clockScenarios = []scenario{
 		s.startNode(s.b)
 		s.startNode(s.c)
 		s.until("both nodes know the time", func() bool { return s.keepsTime(s.b, 0) && s.keepsTime(s.c, 0) })
+	}},
+	{"only_the_machine_with_a_wrong_clock_is_heard", func(s script) {
+		s.lasting(s.sever(slices.Concat(at(s.b), at(s.c)), s.controllerEndpoints()))
+		s.setClocks(s.minority(), time.Hour)
+		s.pass(20 * time.Second)
+		s.write(4)
+		s.expect(s.keepsTime(s.a, 0), "one machine's clock is not followed")
 	}},
 	{"two_machines_that_disagree_serve_what_needs_no_time", func(s script) {
 		s.setClocks(s.minority(), year)
