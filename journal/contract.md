@@ -98,7 +98,8 @@ The machine was too crowded to compare CPU time. These are the statements that `
 - A node [refuses a gateway's write that it reads too late](bugs/late-cancel.md), but a cancel can still lose the race in the cases on that page.
 - A message that the relay already has is not recalled, so it may be sent after its `UNKNOWN`, or after its client has left.
 - The portable transport can't see what TLS has buffered. It takes a full read for a sign of more input, and dates input by when it was read.
-- At a gateway, a read of streams without `BLOCK` keeps its own timeout if it spans slots, or if it is an `XREADGROUP` that no plain write precedes. A change of users and `SCRIPT FLUSH` keep theirs too. Nothing behind any of them starts meanwhile.
+- At a gateway, an `XREADGROUP` without `BLOCK` that no plain write precedes is awaited like a lone pop, and so for as long as an outage lasts. A change of users and `SCRIPT FLUSH` keep their own timeouts. Nothing behind any of them starts meanwhile.
+- A pop that [can no longer be withdrawn](bugs/pipelined-pops-cut-off.md) keeps its pipeline waiting, since rule 3 comes first. A block that pops and publishes does so for 4 s.
 - A `SLOWLOG` that answers without some nodes counts as progress, so a write behind it gets its own 1.5 s.
 
 ## Tests that demanded a guess
@@ -135,5 +136,6 @@ Directed scenes found [a needless refusal](bugs/leftover-preflight.md) and [a la
 
 Two more showed while a primary was out with no failover:
 
-- A script that a gateway had already sent waited 3.4 s, although it took nothing. By reading, any script that writes is awaited like a pop, for up to 4 s, which is past go-redis's resend.
+- A script that a gateway had already sent waited 3.4 s, although it took nothing. Whatever might return the only copy of some data was awaited for 4 s. Now only what is known to remove data for good is, and the gateway's `EXPIRE` makes a request impatient at its node.
+  With the primary or both backups paused, a pipeline of scripts got its `UNKNOWN` after 1.5 to 1.8 s, in four runs. The cost is that a script whose pop turns out to be final gets `UNKNOWN` as soon as it would at a node. An `XREAD` across slots took 4 s, and now times out as a walk does.
 - On a shared connection with thousands of `GET`s a second, up to 16% of those to healthy partitions were refused in some runs. Release 0.4.0 refused none of those, but a quarter of such `INCR`s, where now none are.

@@ -104,7 +104,7 @@ func TestPopEndsInDoubtOnlyIfItCanBeWithdrawn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFakeCluster(t)
-			c := f.client(Options{QuietAfter: time.Hour})
+			c := f.client(Options{QuietAfter: time.Hour, Timeout: 2 * patience})
 			owner := &ProvisionalPop{Provisional: scene.isProvisional, Impatient: new(atomic.Bool)}
 			owner.Impatient.Store(true)
 			stream := c.Stream().InTurn(firstTurn())
@@ -115,11 +115,11 @@ func TestPopEndsInDoubtOnlyIfItCanBeWithdrawn(t *testing.T) {
 				receive(t, f.probes).reply("+OK")
 			}
 			expireUnheard(c, stream, pop)
-			age(c, 2*patience)
 			if scene.isProvisional && !scene.isAccepted {
 				_ = popped.wantError(t, "UNKNOWN")
 				return
 			}
+			age(c, 4*patience)
 			if len(popped) > 0 {
 				t.Fatalf("the pop was given up: %v", (<-popped).Err)
 			}
@@ -129,6 +129,17 @@ func TestPopEndsInDoubtOnlyIfItCanBeWithdrawn(t *testing.T) {
 			again.node.expect("LPOP k").reply("+job")
 			popped.wantReply(t, "+job")
 		})
+	}
+}
+
+func TestExpiredWriteThatRemovesNothingIsNotAwaited(t *testing.T) {
+	for _, write := range []Command{{"EVAL", "return redis.call('INCR', KEYS[1])", 1, "k"}, {"LMOVE", "k", "{k}busy", "LEFT", "RIGHT"}} {
+		f := newFakeCluster(t)
+		c := f.client(Options{QuietAfter: time.Hour, Timeout: time.Hour})
+		stream := c.Stream().InTurn(firstTurn())
+		written := send(t, stream, write...)
+		expireUnheard(c, stream, receive(t, f.nodes[0].calls))
+		_ = written.wantError(t, "UNKNOWN")
 	}
 }
 

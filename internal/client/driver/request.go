@@ -298,9 +298,9 @@ func (r *request) mayBeRepeatedBlindly() bool {
 	return (r.mode == forwarded && r.isPlainWrite() || r.expired) && !r.replyOffered
 }
 
-// mayHoldOnlyCopy reports whether it may have popped data that this client can still fetch, and its caller can't.
+// mayHoldOnlyCopy reports whether it may have removed data for good, which this client can still fetch, and its caller can't.
 func (r *request) mayHoldOnlyCopy() bool {
-	return r.taking.Takes && r.isPlainWrite() && (r.state == inFlight || r.isInDoubt() && r.mayResend())
+	return r.taking.Removes() && !r.pop.isProvisional() && r.isPlainWrite() && (r.state == inFlight || r.isInDoubt() && r.mayResend())
 }
 
 // holdsWrites reports whether its stream's writes must wait for its reply. A read that is sent again must not see them.

@@ -154,6 +154,7 @@ func (ln *Line) Expire(tag int64) {
 	if op := ln.find(tag); op != nil && op.Wait != nil {
 		ln.endWait(op.Wait)
 	} else if op != nil {
+		op.Impatient.Store(true) // a gateway asks again for a pop that it can't give up
 		op.Expire()
 	}
 }
@@ -195,7 +196,8 @@ func (o owner) Expire(cmd *pipeline.Command) bool {
 		o.line.Post(op.GiveUp)
 		return true
 	}
-	return o.line.parked[op] == nil && (o.line.forwarder == nil || o.line.forwarder.Expire(op))
+	wait := o.line.parked[op]
+	return (wait == nil || o.line.forwarder != nil && !wait.Command.Writes()) && (o.line.forwarder == nil || o.line.forwarder.Expire(op))
 }
 
 func (o owner) Cancel(cmd *pipeline.Command) {

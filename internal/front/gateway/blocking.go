@@ -38,6 +38,14 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 		end(nil)
 		return
 	}
+	if !parsed.Waits() && !parsed.Writes() { // a read of streams across slots times out as a walk does
+		unpark := op.Then
+		h.walk = walk{op, func() { end(nil) }}
+		op.Then = func(*conn.Call) {
+			h.walk = walk{}
+			unpark(op)
+		}
+	}
 	isSure, patience := h.conn.RoundGate(), h.client.Timeout()
 	caller = caller.WaitingWhile(waiting).Gated(func() {
 		timeout, _ := kept.Timeout() // a node reports a bad one

@@ -9,7 +9,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/keyspace"
 )
 
-// A walk is a connection's command that spans all partitions, while that runs. Later commands wait for it.
+// A walk is a connection's command that reads several partitions or spans all, while that runs. Later commands wait for it.
 type walk struct {
 	op   *conn.Call
 	stop context.CancelFunc

@@ -117,3 +117,18 @@ func TestPlainWriteIsRefusedWhileTheGatewayHasNoRoutes(t *testing.T) {
 		Clients: conn.Config{PlainWriteTimeout: 50 * time.Millisecond},
 	})).script("INCR n => -CLUSTERDOWN...")
 }
+
+func TestReadOfStreamsAcrossSlotsTimesOutWithItsPipeline(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: time.Hour}, Clients: conn.Config{PlainWriteTimeout: time.Second}}))
+	u.script("EXISTS a => :0")
+	for _, node := range cluster.Nodes {
+		node.Pause()
+		defer node.Resume()
+	}
+	u.send("XREAD STREAMS a b 0 0", "INCR n")
+	if read, write := u.read().String(), u.read().String(); !strings.HasPrefix(read, "-CLUSTERDOWN") || !strings.HasPrefix(write, "-TRYAGAIN") {
+		t.Errorf("got %s and %s, want two refusals", read, write)
+	}
+}

@@ -46,6 +46,9 @@ func (t *Taking) Add(c *Command) {
 	t.begun = true
 }
 
+// Removes reports whether the call removes what it returns, so that the data is then nowhere else.
+func (t *Taking) Removes() bool { return t.removes }
+
 // IsRevocable reports whether the call removes what it returns, and can be a provisional pop.
 func (t *Taking) IsRevocable() bool { return t.removes && !t.reachesOut }
 
