@@ -2,9 +2,18 @@
 
 **The gathering and `allot` are gone,** and [one rule](../waiter-order.md) replaced them. That a waiter of another gateway can be passed is [a limit](../waiter-order.md#two-limits).
 
-**Still open.** A plain pop can pass a waiter of its own gateway, which travels on another link. So can a waiter of the other RESP version.
-The same gap opens for one round trip when a wait outlasts its round of two minutes. A fix needs the node to acknowledge that it has parked a round, and the gateway to hold that slot's pops until then.
-A round that is refused just before its node begins to serve can also be passed by one that takes its element before the recall arrives. That has not been seen.
+**A gateway's pops now wait for its waiters** (`driver/blocking_return.go`). They travel on another link, and used to pass a waiter that was on its way back to a primary. Now a pop or script is not sent until each older waiter of its slot is parked at the node that it would go to.
+A node says nothing when it parks a round. So the gateway sends an `EXISTS` behind the rounds on their link, and only when a pop needs to know. That takes no new message, and works with nodes of 0.4.0.
+The cost is a look at the slot's line for each pop, and up to 5 ms more once the waiters are back. The tests are `TestGatewaySendsNoPopUntilItsWaiterIsBackAtThePrimary` and `TestPopDoesNotPassAWaiterOfItsGatewayAfterAFailover`.
+
+**Still open.**
+
+| who passes the waiter | cure, judged by reasoning |
+| --- | --- |
+| A pop that was in doubt at the failover | It can't be held, since it may have locked the key that the waiter needs. The gateway would first have to ask whether it has run |
+| A pop that is sent just as a round of two minutes ends | The node could keep the round's place until the next comes |
+| A waiter of the other RESP version, a pop across slots, or a Go client's pop | One line for both versions, and the same wait for those pops. The Go client's would hold up other callers' requests |
+| A later round, if it leaves before an earlier one's refusal is read, or its own refusal is read first. Neither has been seen | Each round names the one ahead, and the core refuses it if it has refused that. `TALLOW AFTER` won't do: it would refuse the round for good after any later refusal in its partition |
 
 Found by the review of c65b260.
 

@@ -37,6 +37,8 @@ type waitLine struct {
 	length int
 	// failures counts the rounds that have failed.
 	failures int
+	// asksOn is the link, if any, on which a read is finding out whether rounds have been parked.
+	asksOn *duplex.Link
 }
 
 // A linePlace is guarded by waitLines.mu. Its methods do nothing for nil.
@@ -44,7 +46,12 @@ type linePlace struct {
 	line          *waitLine
 	ahead, behind *linePlace
 	// round is nil unless it has one that has neither ended nor been recalled.
-	round *sentRound
+	round    *sentRound
+	joinedAt instant
+	// returns says that it has lost its place at a node, or has had to wait for one that has.
+	returns bool
+	// isServed needs no lock.
+	isServed atomic.Bool
 	// sawFailures is the line's count as of its turn.
 	sawFailures int
 	// moved tells it that the one ahead has sent a round, or left.
@@ -67,9 +74,9 @@ func (all *waitLines) join(c *Client, slot clustermap.Slot) (*linePlace, *Client
 	case l.length == longestLine:
 		return nil, c
 	}
-	p := &linePlace{line: l, ahead: l.last, moved: make(chan struct{}, 1)}
+	p := &linePlace{line: l, ahead: l.last, joinedAt: now(), moved: make(chan struct{}, 1)}
 	if l.last != nil {
-		l.last.behind = p
+		l.last.behind, p.returns = p, l.last.returns && l.last.round == nil && !l.last.isServed.Load()
 	}
 	l.last = p
 	l.length++
@@ -100,6 +107,8 @@ type sentRound struct {
 	// isAnswered is set as the link reads the reply, and so before that of any later round.
 	isAnswered *atomic.Bool
 	recall     func()
+	// isParked says that its node is known to have taken it.
+	isParked bool
 }
 
 // isLive does not wait for the round's own goroutine to notice its end.
@@ -125,10 +134,10 @@ func (p *linePlace) endRound(hasFailed bool) {
 			p.line.failures++
 			for later := p.behind; later != nil && later.round != nil; later = later.behind {
 				later.round.recall()
-				later.round = nil
+				later.round, later.returns = nil, true
 			}
 		}
-		p.round = nil
+		p.round, p.returns = nil, true
 	})
 }
 

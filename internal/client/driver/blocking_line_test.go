@@ -140,3 +140,57 @@ func TestWaiterInDoubtThatHasFoundNothingEndsWithoutAPop(t *testing.T) {
 		t.Errorf("its ID was used up by %q", last)
 	}
 }
+
+// The waiter is kept from its next round, and then the read behind that round is kept from its answer.
+func TestGatewaySendsNoPopUntilItsWaiterIsBackAtThePrimary(t *testing.T) {
+	for name, args := range map[string]Command{"plain": {"LPOP", "q"}, "with an ID": {"ONCE", idNow("pop"), "LPOP", "q"}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFakeCluster(t)
+			f.showsPreflights.Store(true)
+			var parkLink atomic.Value
+			rounds, checks, pops, preflights := make(chan call, 16), make(chan call, 16), make(chan call, 16), make(chan call)
+			f.setHandler(func(c call) {
+				switch {
+				case c.args[1] == "PARK":
+					parkLink.Store(c.socket)
+					rounds <- c
+				case c.args[0] != "EXISTS":
+					pops <- c
+				case c.socket == parkLink.Load():
+					checks <- c
+				default:
+					c.reply(":1")
+					select {
+					case preflights <- c:
+					default:
+					}
+				}
+			})
+			wantNoPop := func() {
+				t.Helper()
+				for range 3 {
+					select {
+					case <-pops:
+						t.Fatal("the pop has passed the waiter")
+					case <-preflights:
+					}
+				}
+			}
+			c, gate := f.client(Options{QuietAfter: time.Hour}), make(chan struct{})
+			sibling := c.SiblingOn(nil, false)
+			defer sibling.Close()
+			block(t.Context(), sibling.Gated(func() { <-gate }), "BLPOP q 0")
+			gate <- struct{}{}
+			receive(t, rounds).reply("-CLUSTERDOWN")
+			gate <- struct{}{} // it has read that, and comes to the gate once more before its next round
+			popped := send(t, c.Stream().InTurn(firstTurn()), args...)
+			wantNoPop()
+			close(gate)
+			check := receive(t, checks)
+			wantNoPop()
+			check.reply(":1")
+			receive(t, pops).reply("_")
+			popped.wantReply(t, "_")
+		})
+	}
+}

@@ -224,9 +224,16 @@ func (q *partitionQueue) sendUnsent(justServed bool, now instant) {
 		if r.stream != noStream && r.isWrite() && q.holdsUp(r) || q.awaitsUnread(r) {
 			return // a write must not pass a read that may yet fail, or be sent again
 		}
-		if !justServed && r.needsPreflight() && !q.sparesPreflight(r, now) {
+		followsWaiters := q.followsWaiters(r) // a preflight then finds the primary, which may be another than the routes say
+		if !justServed && (followsWaiters || r.needsPreflight() && !q.sparesPreflight(r, now)) {
 			q.insertPreflight()
 			continue
+		}
+		if followsWaiters {
+			if q.inFlight == 0 {
+				q.pauseForWaiters()
+			}
+			return
 		}
 		if q.inFlight == 0 && !q.beginRun(r, now) {
 			return

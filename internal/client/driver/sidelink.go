@@ -63,7 +63,11 @@ func (c *Client) park(ctx, waiting context.Context, place *linePlace, provisiona
 		}
 		return isFirst
 	}
+	place.noteServed(false)
 	tag := link.Send(wire, func(frame []byte, err error) {
+		if kind := Reply(frame).item().Kind; err == nil && kind != resp.Status && !Reply(frame).isError() && !isAnswered.Load() {
+			place.noteServed(true)
+		}
 		if early, isEarly := turns.ParseEarlyReply(frame); isEarly {
 			c.identity.pops.whenDue(early, func(body []byte, pop earlyPop, _ bool) bool {
 				if isAnswered.Swap(true) {
@@ -88,7 +92,7 @@ func (c *Client) park(ctx, waiting context.Context, place *linePlace, provisiona
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	defer context.AfterFunc(ctx, cancel)()
-	place.noteRound(&sentRound{b, link, &isAnswered, end})
+	place.noteRound(&sentRound{site: b, link: link, isAnswered: &isAnswered, recall: end})
 	inLineBy := now() + heldRound // many return together, and their primary must first put them in order
 	defer context.AfterFunc(waiting, func() {
 		select {
