@@ -16,7 +16,7 @@ import (
 type Ends struct {
 	*replica.Ends
 	held    bool
-	replied []repliedPop
+	replied map[*partition]*repliedPops
 }
 
 // Ends notes where the log of each partition ends, if this node is its primary.
@@ -44,48 +44,89 @@ func (e *Ends) Check() {
 	e.Ends.Check()
 }
 
-// A repliedPop is one whose reply may have left a primary by a cut's instant. Without a lock it stands for all of its partition's.
+// repliedPops are those of a partition whose replies may have left a primary by a cut's instant.
+type repliedPops struct {
+	// isKnown is false while they may be any.
+	isKnown bool
+	pops    []repliedPop
+}
+
 type repliedPop struct {
-	partition clustermap.PartitionID
-	lock      *twophase.Lock
-	pop       *openPop
+	lock *twophase.Lock
+	*openPop
 }
 
 // noteReplied must run at the cut's instant or after it, and before any entry past the ends is applied.
 // A pop that is open at the cut then has its lock, or has yet to be applied, and so to be answered.
 func (e *Ends) noteReplied() {
-	e.replied = nil
+	e.replied = map[*partition]*repliedPops{}
+	for r := range e.leaders {
+		switch l := r.lead; {
+		case l == nil, r.Busy():
+			e.replied[r] = new(repliedPops)
+		case r.Applied() < r.Marker(): // it has answered none, so they are those that it is about to inherit
+			l.inheritance = cmp.Or(l.inheritance, new(repliedPops))
+			e.replied[r] = l.inheritance
+		default:
+			e.replied[r] = r.repliedPops()
+		}
+	}
+}
+
+// leaders yields the partitions that still lead. The end of any other is not confirmed, so its successor speaks for it.
+func (e *Ends) leaders(yield func(*partition) bool) {
 	for noted, stillLeads := range e.Replicas {
-		r := partitionOf(noted)
-		if !stillLeads || r.Busy() || r.Applied() < r.Marker() {
-			e.replied = append(e.replied, repliedPop{partition: r.id})
-			continue
+		if stillLeads && !yield(partitionOf(noted)) {
+			return
 		}
-		// The leader knows every pop that it has released or inherited. In the middle of a long call it can't tell which have ended, which does no harm.
-		for _, lock := range slices.SortedFunc(maps.Keys(r.lead.pops), byVersion) {
-			if pop := r.lead.pops[lock]; !pop.isHeld && (r.running != nil || r.host.Machine.Blocks(r.id).Has(lock)) {
-				e.replied = append(e.replied, repliedPop{r.id, lock, pop})
-			}
+	}
+}
+
+// repliedPops returns those that the leader has released or inherited. In the middle of a long call it can't tell which have ended, which does no harm.
+func (r *partition) repliedPops() *repliedPops {
+	replied := &repliedPops{isKnown: true}
+	for _, lock := range slices.SortedFunc(maps.Keys(r.lead.pops), byVersion) {
+		if pop := r.lead.pops[lock]; !pop.isHeld && (r.running != nil || r.host.Machine.Blocks(r.id).Has(lock)) {
+			replied.pops = append(replied.pops, repliedPop{lock, pop})
 		}
+	}
+	return replied
+}
+
+// noteInheritance tells the cuts that came before the marker was applied which pops were open then.
+func (r *partition) noteInheritance() {
+	if l := r.lead; l.inheritance != nil {
+		*l.inheritance, l.inheritance = *r.repliedPops(), nil
 	}
 }
 
 func byVersion(a, b *twophase.Lock) int { return cmp.Compare(a.Version, b.Version) }
 
-// ExpectsVerdict reports whether the owner of a pop has lately been given its reply, and has yet to say what became of it.
+// ExpectsVerdict reports whether a short wait may show that some reply was not delivered: a primary has yet
+// to find its pops, or the owner of one has lately been given its reply, and has yet to say what became of it.
 func (e *Ends) ExpectsVerdict() bool {
-	return slices.ContainsFunc(e.replied, func(t repliedPop) bool {
-		return t.pop != nil && t.pop.verdictAt == 0 && t.pop.age < wantedPatience
-	})
+	isAwaited := func(pop repliedPop) bool { return pop.verdictAt == 0 && pop.age < wantedPatience }
+	for r := range e.leaders {
+		if replied := e.replied[r]; !replied.isKnown || slices.ContainsFunc(replied.pops, isAwaited) {
+			return true
+		}
+	}
+	return false
 }
 
 // Delivered yields the pops that are open at the cut, and whose clients may have had their replies by its instant.
 // A nil lock stands for all of a partition's.
 func (e *Ends) Delivered(yield func(clustermap.PartitionID, *twophase.Lock) bool) {
-	for _, t := range e.replied {
-		// A new primary may have learned since the cut that an inherited pop was never released.
-		if (t.pop == nil || !t.pop.isDropped && !t.pop.isHeld) && !yield(t.partition, t.lock) {
+	for r := range e.leaders {
+		replied := e.replied[r]
+		if !replied.isKnown && !yield(r.id, nil) {
 			return
+		}
+		for _, pop := range replied.pops {
+			// A new primary may have learned since the cut that an inherited pop was never released.
+			if !pop.isDropped && !pop.isHeld && !yield(r.id, pop.lock) {
+				return
+			}
 		}
 	}
 }

@@ -95,3 +95,30 @@ func TestCutLeavesOutAnInheritedPopOnceThatProvesToHaveBeenHeld(t *testing.T) {
 		t.Errorf("the cut names %v", lock)
 	}
 }
+
+func TestCutBeforeANewPrimarysFirstEntryLearnsWhichPopsItInherits(t *testing.T) {
+	p := newSuccessor()
+	p.popByGateway()
+	released := p.takeFrom("released")
+	p.expectEnded(t, released)
+	marker := p.r.Marker()
+	p.fixture.SetMarker(p.r.Applied() + 1)
+	ends := p.r.host.Ends()
+	if !ends.ExpectsVerdict() {
+		t.Error("the cut does not wait for that entry")
+	}
+	p.fixture.SetMarker(marker)
+	p.succeed(true)
+	p.run(4*stepTime, func() {})
+	p.expectLocksAfter(t, briefWait, 1, 0)
+	expectDelivered(t, ends, released)
+}
+
+func TestCutNamesNoPopOfAPrimaryThatHasBeenDeposed(t *testing.T) {
+	p := newSuccessor()
+	p.expectEnded(t, p.take())
+	ends := p.r.host.HoldEnds()
+	p.fixture.Depose()
+	ends.Check()
+	expectDelivered(t, ends)
+}

@@ -48,6 +48,8 @@ type leader struct {
 	pops map[*twophase.Lock]*openPop
 	// lastWithdrawal is the latest entry by which it has withdrawn one of those.
 	lastWithdrawal clustermap.Seq
+	// inheritance is set while cuts wait to learn which pops it inherits.
+	inheritance *repliedPops
 }
 
 func newPartition(h *Host, opened *replica.Replica) *partition {

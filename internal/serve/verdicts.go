@@ -228,6 +228,7 @@ func (r *partition) inheritPops() {
 			r.AnnounceReleases(replica.PopSet{UpTo: lock.Version})
 		}
 	}
+	r.noteInheritance()
 }
 
 // setOfOnly returns a set with some open pops, and no other that is open. It may have those that have ended, which keeps it short.

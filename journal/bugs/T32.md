@@ -24,6 +24,8 @@ And a new primary learns from its backups, while the cut waits for verdicts, whi
 **A limit** (`TestLimitArchiveThatEndsBeforeAWithdrawalLacksTheJob`). The reply has left the primary, and the gateway stalls until the archive has ended. In one run it had passed the reply on, and in another it later withdraws the pop. The archive is the same in both.
 In the first run a restore must not have the job, or it would undo an acknowledged pop. So it lacks the job in the second. An earlier instant is right in both, but drops other acknowledged writes. A backup does the same with such a pop once that has been open for a minute.
 
-**Still open.** A new primary that has yet to apply its first entry names all its pops, and so does one that has been deposed during the cut. The cut could note the former again once it has.
+**Fourth fix.** A new primary that had yet to apply its first entry named all its pops. It has answered none, so the cut now waits for that entry, and takes the pops that are inherited there.
+A primary that was deposed during the cut named all of them too. It now names none: its end is not confirmed, and its word only spoiled that of its successor.
+If the backups can't tell a new primary within the cut's 250 ms which replies have left, its pops still count as delivered. That is the limit above: an acknowledged pop would look the same.
 
 **Tests.** `TestPopUnderWayAtACutCountsOnlyIfItIsConfirmed`, `TestArchiveThatEndsBeforeAVerdictHasTheAcknowledgedWrite`, `TestArchiveThatEndsBeforeASilentGatewaysPopIsWithdrawnHasTheJob`, `TestStackAtACutRunsAsFarAsItCanHaveBeenDelivered`, `serve/cuts_test.go`.

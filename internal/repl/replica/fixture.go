@@ -40,6 +40,9 @@ func (f Fixture) AddBackup(counts bool) FixtureBackup {
 // CommitUpTo has the entries up to seq synced and committed.
 func (f Fixture) CommitUpTo(seq clustermap.Seq) { f.synced, f.commit = seq, seq }
 
+// Depose has the replica forget that it leads, and tells nobody.
+func (f Fixture) Depose() { f.lead = nil }
+
 // SetMarker makes an entry the first of the epoch.
 func (f Fixture) SetMarker(seq clustermap.Seq) { f.lead.marker = seq }
 
