@@ -10,10 +10,11 @@ import (
 const (
 	// A page has about so many members or bytes. It takes a source about 0.2 ms, for which its other work waits.
 	pageMembers, pageBytes = 4096, 96 << 10
-	// pagesAhead keep a filler busy while a backup takes a few milliseconds over each read.
-	pagesAhead = 4
+	// The most pages under way keep a filler busy over a round trip of 25 ms, as through a tree of copies on distant machines.
+	// It begins with few and adds one for each that comes, so its source never gets many at once.
+	firstAhead, mostAhead = 4, 32
 	// boundsAtOnce take a source about as long as a page.
-	boundsAtOnce = 256
+	boundsAtOnce = 512
 )
 
 // A Pager fetches pages of one set.
@@ -73,7 +74,7 @@ func Fill(state changes.State, pager Pager) (Filled, error) {
 func (f *filler) read(bounds []changes.Bound) (left []changes.Bound, err error) {
 	after, asked := f.reached, 0
 	for taken := range bounds {
-		for ; asked < min(taken+pagesAhead, len(bounds)); asked++ {
+		for ; asked < min(taken+min(firstAhead+taken, mostAhead), len(bounds)); asked++ {
 			f.pager.Ask(changes.PageRequest{After: after, Through: bounds[asked], Count: changes.MostPageMembers, Step: 1})
 			after = bounds[asked]
 		}

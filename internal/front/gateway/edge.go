@@ -31,6 +31,8 @@ type Edge struct {
 	loop    transport.Loop
 	hasLoop bool
 	gaps    map[string]time.Duration
+	layout  *clustermap.Map
+	self    clustermap.NodeID
 }
 
 // EdgeConfig is what an Edge needs of its node.
@@ -60,8 +62,26 @@ func NewEdge(config EdgeConfig) (*Edge, error) {
 	}
 	g := &gateway{server: config.Server, scripts: config.Scripts, model: model, shards: make(map[transport.Loop]shard)}
 	g.unsent.Budget = g.server.Budget()
-	g.keepCopies(Config{Copies: keeper.Config{Memory: config.CopyRoom, InUse: config.CopyBytes}, Clients: conn.Config{Logger: config.Logger}})
-	return &Edge{gateway: g}, nil
+	e := &Edge{gateway: g}
+	g.keepCopies(Config{Copies: keeper.Config{Memory: config.CopyRoom, InUse: config.CopyBytes, Peers: e.peers}, Clients: conn.Config{Logger: config.Logger}})
+	return e, nil
+}
+
+// peers returns the addresses of a key's other edges.
+func (e *Edge) peers(key string) (addresses []string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.layout == nil {
+		return nil
+	}
+	for _, hot := range e.layout.Hot {
+		for _, edge := range hot.Edges {
+			if hot.Slot == clustermap.SlotOf(key) && edge.Node != e.self {
+				addresses = append(addresses, e.layout.Node(edge.Node).ClientAddr)
+			}
+		}
+	}
+	return addresses
 }
 
 // Open returns the handler of one of the node's connections.
@@ -123,7 +143,7 @@ func (e *Edge) Counts() []keeper.Count { return e.gateway.copies.Counts() }
 func (e *Edge) NoteMap(layout *clustermap.Map, self clustermap.NodeID) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.gaps = batchGaps(layout)
+	e.gaps, e.layout, e.self = batchGaps(layout), layout, self
 	e.applyGaps()
 	return e.gateway.model.TakeRoutes(func(have clustermap.Version) []byte { return layout.AppendRoutes(nil, have, self) })
 }

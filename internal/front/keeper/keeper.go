@@ -45,6 +45,8 @@ type Config struct {
 	Memory func() int64
 	// Source is the Wish.Source of the keys that are found hot.
 	Source string
+	// Peers, if set, returns the addresses of others who may have a copy of a key. Any that is ready can fill this one, so their number doubles with each fill.
+	Peers func(key string) []string
 	// InUse, if set, is kept at the memory that the copies take, or are about to.
 	InUse  *atomic.Int64
 	Logger *slog.Logger

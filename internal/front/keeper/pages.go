@@ -83,14 +83,13 @@ func (p *pager) connect() error {
 	return errFillEnded
 }
 
-// tryEach asks another copy, and then the backups. It reports whether one of those is serving another filler.
+// tryEach asks other copies, and then the backups. It reports whether one of those is serving another filler.
 func (p *pager) tryEach(withPrimary bool) (isBusy bool) {
 	replicas, source := p.copy.keeper.cluster.Replicas(p.copy.key), p.copy.wish.Load().Source
 	if len(replicas) > 1 && !withPrimary {
 		replicas = replicas[1:]
 	}
-	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
-	for _, address := range slices.Concat([]string{source}, replicas) {
+	for _, address := range slices.Concat([]string{source}, p.somePeers(), shuffled(replicas)) {
 		if address == "" {
 			continue
 		}
@@ -102,6 +101,21 @@ func (p *pager) tryEach(withPrimary bool) (isBusy bool) {
 		isBusy = isBusy || isReplica && errors.Is(err, driver.Error(copies.ErrBusy))
 	}
 	return isBusy
+}
+
+func (p *pager) somePeers() []string {
+	const askedInRound = 4
+	all := p.copy.keeper.config.Peers
+	if all == nil {
+		return nil
+	}
+	peers := shuffled(all(p.copy.key))
+	return peers[:min(len(peers), askedInRound)]
+}
+
+func shuffled(addresses []string) []string {
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses
 }
 
 func (p *pager) tryAt(address string, isReplica bool) (err error) {
