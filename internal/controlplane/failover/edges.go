@@ -108,7 +108,8 @@ func MostEdgesIn(m *clustermap.Map, slot clustermap.Slot) (count int) {
 
 // isMakeshift reports whether an edge is to stay only until another has taken its place.
 func (p *edgePlan) isMakeshift(edge clustermap.Edge) bool {
-	isLongLame := edge.Stage == clustermap.EdgePreparing && p.isLame(edge) && p.timeInStage(edge) >= replaceLameAfter
+	hasJustPaused := p.silent(edge.Node) && p.now.Sub(p.nodes[edge.Node-1].heard) < firstWordWithin // its time may have gone on a fill
+	isLongLame := edge.Stage == clustermap.EdgePreparing && p.isLame(edge) && !hasJustPaused && p.timeInStage(edge) >= replaceLameAfter
 	return isLongLame || edge.Node == p.partition.Primary().Node || p.state.Map.Node(edge.Node).Bar.IsLimp()
 }
 
@@ -216,9 +217,10 @@ func (p *edgePlan) closeSurplus(wanted int) {
 			}
 		}
 	}
-	areReplaced := p.count(func(edge clustermap.Edge) bool { return isOpen(edge) && p.isKept(edge) }) >= wanted
+	// Among many edges, the others can take a makeshift's clients while its replacement fills.
+	lacking := wanted - p.count(func(edge clustermap.Edge) bool { return isOpen(edge) && p.isKept(edge) })
 	for i, edge := range p.edges {
-		if areReplaced && !p.isKept(edge) {
+		if !p.isKept(edge) && (lacking <= 0 || isOpen(edge) && lacking <= wanted/4) {
 			p.edges[i].Stage = clustermap.EdgeClosing
 		}
 	}

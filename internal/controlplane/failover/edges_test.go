@@ -172,6 +172,23 @@ func TestAnEdgeThatFailsIsClosedAtOnceAndReplacedLater(t *testing.T) {
 	}
 }
 
+func TestSlowFillsAddNoEdgeBeyondThoseWanted(t *testing.T) {
+	e := newEvent(t, 12)
+	e.orderEdges(4)
+	first := e.open()
+	for _, node := range e.state.Map.Nodes {
+		e.filling[node.ID] = !slices.Contains(first, node.ID)
+	}
+	e.apply(&Command{Barrings: []Barring{{Member: e.member(first[0]), Bar: clustermap.StarvedOfCPU}}})
+	e.run(time.Second)
+	e.expectEdges(3, 4)
+
+	e.run(replaceLameAfter)
+	e.quiet[edgesIn(e.state.Map)[3].Node] = true
+	e.run(silentAfter + 2*control.HeartbeatInterval)
+	e.expectEdges(3, 4)
+}
+
 func TestLoadBringsEdgesAndTheyOutlastIt(t *testing.T) {
 	e := newEvent(t, 12)
 	lone := func(ops int64) control.SlotUsage { return control.SlotUsage{OpsPerSecond: ops, Exchanges: ops} }
