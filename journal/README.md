@@ -59,7 +59,8 @@ Each page records a design decision: the problem, the options with their numbers
 - [highest-rates](highest-rates.md): A busy loop passes its replies to a sender thread.
 - [slow-updates](slow-updates.md): Placing threads did not shorten the tail, but one or two socket threads spin.
 - [passing-pages](passing-pages.md): A score increment passes the pages before it, once they have memory for their longest reply.
-- [runs](runs.md): Consecutive entries on one key share a transaction.
+- [runs](runs.md): Consecutive entries on one key shared a transaction. Bundles have replaced that.
+- [bundles](bundles.md): Like updates are admitted together, and applied with one commit.
 - [tree-off-core](tree-off-core.md): The core queues a board's changes of rank, and whoever needs them makes them.
 - [drafts](drafts.md): Socket threads draft the replies to hot reads, and the core checks them.
 - [gateway-path](gateway-path.md): Short reads go under request IDs, so that pipelined writes need not wait for them.

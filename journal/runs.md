@@ -1,5 +1,7 @@
 # The write path of one hot board
 
+**Runs are gone: [bundles](bundles.md) replaced them, and the checks once a turn.**
+
 **Decision:** consecutive entries on one key share a transaction, and each still goes through the whole of the ordinary code. The tree has since [left the core](tree-off-core.md).
 
 ## The problem, and the floor

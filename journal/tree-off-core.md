@@ -38,7 +38,7 @@ A panic in a move is kept, and raised in the core's next use of the set.
 We first tested with one board only, and missed a wrong answer: a block that took one set's tree back was shown without the queued moves of another. All editions are now shown by one function.
 
 Adding or removing a member changes the table that readers search, and a rank read behind a change in the same run needs unpublished moves. For those the core takes the tree back until 128 changes in a row have been plain.
-So **a board gains little while more than about one update in 200 is a new member's**, and stock clients that pipeline a rank behind each update gain nothing.
+So **a board gains little while more than about one update in 200 is a new member's**, and stock clients that pipeline a rank behind each update gain nothing. [Additions have since joined the queue](bundles.md#new-members).
 
 ## Each change by itself
 

@@ -12,7 +12,7 @@ import (
 // value several times over whenever it writes it. Every part but the last has exactly this size.
 const PartBytes = 1 << 20
 
-// A Reply is a stored one. If it was too long for a page, it may have yet to be read or put together.
+// A Reply is a stored one. If it was too long for a page, it may have yet to be read or put together. A nil one is empty.
 type Reply struct {
 	bytes []byte
 	parts [][]byte

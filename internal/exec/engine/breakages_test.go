@@ -15,6 +15,12 @@ var breakages = [][]string{
 	{"a call's limits outlast it"},
 }
 
+// bundleBreakages make an outcome depend on where bundles are cut.
+var bundleBreakages = []string{
+	"a bundle records request IDs before its last rollback",
+	"a bundle holds a request ID twice",
+}
+
 func TestMixedFeaturesCatchBrokenRules(t *testing.T) {
 	t.Parallel()
 	const seedsAtOnce, mostSeeds = 4, 400
@@ -25,7 +31,7 @@ func TestMixedFeaturesCatchBrokenRules(t *testing.T) {
 	if output := search(nil, 1); output != "PASS\n" {
 		t.Fatalf("the binary with the hooks fails with nothing broken:\n%s", output)
 	}
-	for _, rule := range []string{"a bundle records request IDs before its last rollback", "a bundle holds a request ID twice"} {
+	for _, rule := range bundleBreakages {
 		if output := run([]string{rule}, "-test.run=^TestNoOutcomeDependsOnWhereBundlesAreCut$"); !strings.Contains(output, "--- FAIL") || strings.Contains(output, "too little") {
 			t.Errorf("not caught: %s", rule)
 		}
