@@ -38,3 +38,17 @@ Now a gateway in overload refuses a request that has waited 250 ms for its turn,
 The surge test without request IDs then showed that a gateway may never recognise an overload, since each of its threads sees too few clients. So it also sheds once a node has refused it.
 
 A backup used to redirect any read that had waited long. It now does so only if it lacks the state or the data. One that merely waits its turn stays.
+
+## What stands in the way
+
+The aim is that useful work at four times the limit stays within 10% of that at the limit. **It is not shown through gateways.** These are surges of 6 s with all the changes, at a load average of 100, and none was repeated on a quiet machine.
+
+| | offered | served | within 1 s | primaries changed |
+| --- | --- | --- | --- | --- |
+| The event, directly, with a cap of 90,000 packets | 37,500 | 37,600 | 37,600 | None |
+| | 135,000 | 85,500 | 49,700, and 21,000 in the worst second | None |
+| The finale through six gateways, without copies | 70,000 | 27,800 | 26,100 | None |
+| | 240,000 | 24,500 | 12,800 | None |
+
+More is served under the cap as the load grows, since TCP packs the requests that it has to hold. In neither large surge was the p99 back to usual 2 s later.
+The gateways shared three cores, and in the earlier surge one of them refused 75,000 attempts a second. The second that passes before an overload is recognised is still served late. At a node, reads are not shed before updates.
