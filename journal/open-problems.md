@@ -7,7 +7,7 @@ Nothing in the first three tables is known to lose a stored write or give a wron
 | A process that lacks the CPU to refuse 17 attempts for each one that it serves answers late | The game through a gateway on two shared cores: 12 to 50% of its highest rate at five times. A node on a busy host: 58,000 prompt of 400,000 | The gateway now refuses followers unparsed, which is unmeasured. A node could too, by comparing keys. Recognise the overload sooner, before the first wait passes a second |
 | The finale's tail misses its targets over 11 minutes | p99 6.3 ms and p99.9 18, in [one run](highest-rates.md#runs-at-fixed-rates) on a busy host | Repeat it on a quiet host, and trace syncs and compactions in minute 9, whose bad seconds the generator did not share |
 | Beside an idle worker, a pipeline runs one script in each commit, and another client's script can pass the worker | 10 pipelines of 500 scripts: 1.9 s, against 0.2 | Log the first waiters inside the script's entry ([waiter-order](waiter-order.md)) |
-| The finale's p99 is above Valkey's | 3.5 ms in the median run, against 2.1 | Syncers that wait for a core, and [stalls of several ms](passing-pages.md#what-is-left) that we have not explained |
+| The finale's p99 is above Valkey's | 2.0 to 3.7 ms, against 0.84 | [What is left](one-write.md#what-is-left): the shared disk, and clumps that wait for socket threads |
 | The gateway adds 1.5 ms to the finale's p99, and has 0.45 of Valkey's rate in the median command | [The request path](gateway-path.md#where-the-gateways-cpu-goes) | Its loops never spin or own a core, as a node's do |
 | Large values are written at a thirteenth of Valkey's rate, or 0.7 of a Valkey that syncs | `SET` of 100 KB from 6 callers: 840 a second, against 11,000 and 1,190. `SETRANGE` in 100 KB: 0.12 | Each node writes a value up to three times: [the disk's limit](timing-runs.md#the-disks-limit-for-100-kb) |
 | A cluster from release 0.1 keeps up to six partners a node | 3.5 packets an operation, against 3.2 | Hand each copyset to one member; see [commit-path.md](commit-path.md) |

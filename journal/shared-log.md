@@ -1,5 +1,7 @@
 # The shared log
 
+[One write for each commit](one-write.md) has since replaced the way of writing described here.
+
 A node is a replica of about 60 partitions, and of all 4,096 in a three-node cluster. Every acknowledged write waits for an fsync on two nodes, so that fsync is the
 floor of write latency, and one log for each partition would multiply them. Hence one log with group commit. What had to be decided was how to write it, how to trim
 something that many partitions share, and how to read one partition back out of it.

@@ -12,6 +12,8 @@ The first replaces a test that asserted the old behaviour.
 
 ## The rewritten block (L9)
 
+[A ring](../one-write.md) has replaced the slots.
+
 **Found by** the review of c65b260. Each write covers the last synced block again, so a disk that garbles a block as it loses power takes acknowledged entries with it. The result, like wide damage to the last write, looked like a tear.
 With that block garbled on both holders of a write, and their marks gone, the cluster served the old value.
 

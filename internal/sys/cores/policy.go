@@ -116,7 +116,7 @@ func shareOf(use cpu.Use, limit int) share {
 	const leastBusy = 0.01
 	busy := max(float64(use.All)-use.Idle, use.Own, leastBusy)
 	s := share{cores: min(use.Own+max(use.Idle*use.Own/busy, use.Idle-scarceIdle), float64(limit))}
-	if limit >= 3 { // the main thread, the log's, and one more
+	if limit >= 3 { // the main thread, the kernel's work for the log, and one more
 		s.idle = use.Idle
 	}
 	return s
