@@ -144,12 +144,12 @@ func (l *Log) endCommit(c *commit, err error) {
 	}
 	l.mutex.Lock()
 	took, sound := time.Since(c.began), l.failure == nil
+	c.began, l.lastEnded = time.Time{}, c.began.Add(took)
+	l.inFlight--
 	if sound {
 		l.pace.observe(c.overlapped, took)
 		l.noteDurable(c)
 	}
-	c.began, l.lastEnded = time.Time{}, c.began.Add(took)
-	l.inFlight--
 	l.mutex.Unlock()
 	if sound {
 		l.options.ObserveSync(took)
@@ -169,7 +169,7 @@ func (l *Log) noteDurable(c *commit) {
 		t.segment.file = t.file
 		l.wakeJanitor.raise()
 	}
-	if l.rowIsDue() {
+	if l.rowIsDue() || l.needsRowFirst() {
 		l.wakeScribe.raise()
 	}
 }

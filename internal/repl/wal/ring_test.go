@@ -216,6 +216,7 @@ func TestGarbledBlocksTakeNoSyncedEntry(t *testing.T) {
 			for range 3 {
 				l := mustOpen(t, options)
 				disk.hold(true)
+				t.Cleanup(func() { disk.hold(false) }) // or a log that is left open could not close
 				for left := 60 / max(len(sizes)-2, 1); left > 0 || synced < len(all); {
 					for range min(random.IntN(3), left) {
 						all = append(all, entry(clustermap.Seq(len(all)+1), 1+random.IntN(sizes[random.IntN(len(sizes))]))...)

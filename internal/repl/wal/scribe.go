@@ -34,7 +34,7 @@ func (s *scribe) run(stop <-chan struct{}) error {
 			l.mutex.Lock()
 			l.writingAhead, l.scribeBegan = false, time.Time{}
 			l.mutex.Unlock()
-			l.options.Post(l.report) // for the call of Commit that follows it
+			l.Commit() // one may have waited for the row, or for room in the ring
 			l.progress.raise()
 		}
 	}
