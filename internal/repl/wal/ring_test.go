@@ -204,7 +204,7 @@ func keepingAll(fs vfs.FS) Options {
 
 // Commits overlap and end in any order, beside the scribe's writes. Tiny ones go round the ring within one block of the row.
 func TestGarbledBlocksTakeNoSyncedEntry(t *testing.T) {
-	for _, sizes := range [][]int{{1}, {100, 100, 1000}, {100, 100, blockSize, 2 * testSegmentSize}} {
+	for _, sizes := range [][]int{{1}, {100, 100, 1000}, {2 * blockSize}, {100, 100, blockSize, 2 * testSegmentSize}} {
 		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
 			t.Parallel()
 			disk, random := &garblingDisk{MemFS: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 1))}, rand.New(rand.NewPCG(2, 2))
@@ -244,7 +244,7 @@ func TestGarbledBlocksTakeNoSyncedEntry(t *testing.T) {
 				disk.hold(false)
 				l.mustClose()
 			}
-			if disk.expectInAllRemains(t, all, synced); len(sizes) == 1 && overtaken == 0 {
+			if disk.expectInAllRemains(t, all, synced); sizes[0] == 1 && overtaken == 0 {
 				t.Error("no commit overtook another")
 			}
 		})
