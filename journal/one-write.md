@@ -44,7 +44,7 @@ Figures are an update's p50 / p99 in ms. In this first table the host withheld C
 
 So on a local disk the gain is the hand-off, and overlap adds nothing, since flushes take turns. On a slow disk the single write gains most, and overlap takes off another quarter for 1.8 times the writes.
 
-On a calm host, three runs each, in turn with 0.4.0. These builds also have [the new commit rule](README.md#replication-and-failover), and the bundles do not yet exist.
+On a calm host, three runs each, in turn with 0.4.0. Unlike 0.4.0, all other builds on this page [commit on the fastest quorum](sent-to-all.md). The last row had a board of 500,000.
 
 | | p50 | p99 | p99.9 |
 | --- | --- | --- | --- |

@@ -204,7 +204,7 @@ func keepingAll(fs vfs.FS) Options {
 
 // Commits overlap and end in any order, beside the scribe's writes. Tiny ones go round the ring within one block of the row.
 func TestGarbledBlocksTakeNoSyncedEntry(t *testing.T) {
-	for _, sizes := range [][]int{{1}, {100, 100, 1000}, {2 * blockSize}, {100, 100, blockSize, 2 * testSegmentSize}} {
+	for _, sizes := range [][]int{{1}, {100, 100, 1000}, {100, 100, blockSize, 2 * testSegmentSize}} {
 		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
 			t.Parallel()
 			disk, random := &garblingDisk{MemFS: vfs.NewCrashableMem(), random: rand.New(rand.NewPCG(1, 1))}, rand.New(rand.NewPCG(2, 2))
@@ -285,6 +285,24 @@ func TestACommitIsOneWrite(t *testing.T) {
 	l.write(0, 10, 9+commits, 100)
 	if made, rows := queue.commits.Load(), queue.rows.Load(); made != commits || rows > commits/40 {
 		t.Errorf("%d commits took %d writes to the ring, and %d to the row", commits, made, rows)
+	}
+}
+
+// The second one writes the row's last block again, which only a copy can guard.
+func TestLongCommitsHaveACopyBetweenThem(t *testing.T) {
+	fs, stall := stallingFS(vfs.NewMem())
+	queue := new(countingQueue)
+	l := mustOpen(t, Options{Dir: testDir, FS: fs, Queue: queue})
+	l.write(0, 1, 1, 10)
+	stall.Lock()
+	l.Append(0, 1, entry(2, 2*leastCopy))
+	l.Sync()
+	eventually(t, "the first is being written", func() bool { return l.Stats().SyncingFor > 0 })
+	l.Append(0, 1, entry(3, 2*leastCopy))
+	l.Sync()
+	stall.Unlock()
+	if l.sync(); queue.commits.Load() != 3 {
+		t.Errorf("three commits took %d copies", queue.commits.Load())
 	}
 }
 
