@@ -29,6 +29,8 @@ There is no second path. A commit that is too long for the ring has its bytes wr
 | A goroutine | 0.35 to 0.55 ms slower, below. It remains for the writes that the kernel declines, and for other systems |
 | **AIO with `RWF_NOWAIT`** | The kernel itself says when a write would have to wait, as for a file that grows, so nothing is predicted |
 
+Of 500 writes in place, 0.5 ms apart, ext4 took all. XFS declined 178, presumably to update the file's time, and btrfs, overlayfs and tmpfs declined all.
+
 ## Each change's gain
 
 The finale at 30,000 a second on a board of 2M, with 3,000 connections and every answer checked. Five nodes had 8 cores and one disk of a 32-core virtual machine. Switches changed between stretches of 4 to 6 s on one load.
