@@ -234,8 +234,12 @@ func TestNodeStopsWhenASyncFails(t *testing.T) {
 	})
 }
 
-// logSlots is how much of a segment's file, at its end, holds copies of the last writes.
-const logSlots = 128 << 10
+// eraseRing removes the copies of the last writes from the end of a segment's file, and returns the row before them.
+func eraseRing(data []byte) (row []byte) {
+	row = data[:len(data)-min(max(len(data)/8, 48<<10), 1<<20)]
+	clear(data[len(row):])
+	return row
+}
 
 func TestBothHoldersOfAWriteHaveItsBlockGarbled(t *testing.T) {
 	t.Parallel()
@@ -265,12 +269,13 @@ func TestTornLogTailIsCutOff(t *testing.T) {
 		r.update(1000)
 		primary := r.Primary(board)
 		primary.Kill()
-		segments := writtenSegments(t, primary)
-		editFile(t, segments[len(segments)-1], func(data []byte) {
-			clear(data[len(data)-logSlots:])
-			end := len(bytes.TrimRight(data, "\x00"))
-			copy(data[end-5:], "half of a record that never reached the disk")
-		})
+		for segments, end := writtenSegments(t, primary), 0; end == 0; segments = segments[:len(segments)-1] { // the last may have no row yet
+			editFile(t, segments[len(segments)-1], func(data []byte) {
+				if end = len(bytes.TrimRight(eraseRing(data), "\x00")); end > 0 {
+					copy(data[end-5:], "half of a record that never reached the disk")
+				}
+			})
+		}
 		r.mend()
 		if wasRebuilt(primary) {
 			t.Error("a torn write was taken for damage")
@@ -285,6 +290,7 @@ func TestFlippedBitInTheLogIsRepaired(t *testing.T) {
 		primary := r.Primary(board)
 		primary.Kill()
 		editFile(t, writtenSegments(t, primary)[0], func(data []byte) {
+			eraseRing(data) // a copy might mend it
 			data[len(data)-len(bytes.TrimLeft(data[20_000:], "\x00"))] ^= 1 // the zeroes before a seal hold nothing
 		})
 		r.mend()
