@@ -290,7 +290,7 @@ func TestFlippedBitInTheLogIsRepaired(t *testing.T) {
 		primary := r.Primary(board)
 		primary.Kill()
 		editFile(t, writtenSegments(t, primary)[0], func(data []byte) {
-			eraseRing(data) // a copy might mend it
+			eraseRing(data)                                                 // a copy might mend it
 			data[len(data)-len(bytes.TrimLeft(data[20_000:], "\x00"))] ^= 1 // the zeroes before a seal hold nothing
 		})
 		r.mend()
