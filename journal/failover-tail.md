@@ -1,0 +1,42 @@
+# The longest wait when the primary is killed
+
+**The target of 150 ms is met at the finale, and missed at 100,000 updates a second.** Nothing was changed for it, since the trace put the wait in the core's spare capacity, and not in reconnecting.
+
+## Method
+
+Temporary counters in the generator and the nodes were sampled every 5 ms, and lined up with the kill and the controllers' log. There were five nodes, 5M members and 3,000 clients, on a 32-core machine that ran nothing else.
+The builds were 631afdfd and its successor with [commits on a quorum](sent-to-all.md). Both came before bundles and the new write path, and the generator was the Go client in both of its modes.
+
+## The finale
+
+| ms after the kill | |
+| --- | --- |
+| 17 | The process's sockets have closed, and the partition is being sealed. The kernel first takes down its memory |
+| 23 | A candidate is recorded |
+| 33 | It serves |
+| 62 and 68 | The longest wait, in two runs |
+
+## 100,000 updates a second
+
+The board was served again after 34 to 39 ms, and the longest waits were 3.1 to 3.8 s, with errors. A fourth run had collapsed before the kill, on a starved host.
+But updates had waited 150 to 450 ms before the kill too. The new primary's core was 95 to 100% busy, and applied 88,000 to 114,000 a second. So the backlog never shrank. It grew to 30,000 requests, and shedding began after 0.5 to 1 s, with up to 280,000 resends a second.
+Only in the first 400 ms, while it also took over cold partitions, started socket threads and collected garbage, did it apply less: about 60,000 a second.
+
+Reconnecting was not the largest cause. The run in the Go client's own protocol, whose connections were open already, still had 3.1 s.
+
+## The p99 of 41 and 399 ms
+
+Neither came back in two runs, which had 14 ms, so this is an explanation and not a proof. The 399 was on a host that withheld cores, and a kill's backlog drains only as fast as there is CPU to spare.
+
+The trace did show a cost that only that benchmark had. Its clients were the Go client as a plain cluster client, in one process. `CLUSTER SLOTS` names backups by their read ports, so each of the 3,000 dialled one at the kill.
+Each also fetched and parsed all 4,096 ranges, at the kill and again at the end of the move, which is where the run of 41 ms had its longest gap. The generator went from 2 cores to 7 and to 5. Stock clients are [now played](lean-generator.md) without either.
+
+## Tried, and not kept
+
+A node without a replica names the dead primary in `MOVED` until the map changes. We guessed that stock clients lose time by backing off then, and had it name a backup once the primary's link had closed.
+In three turns each, 500 clients paused 0 to 3 times either way, and the longest wait was the same. The map changes within a few ms of that close.
+
+## What is left
+
+The log's asynchronous writes make a killed process keep its sockets open for longer: about 32 ms more on a quiet machine. On a busy one, a small board's longest wait rose from about 30 ms to 120, where `--silence` takes over.
+A second process that shared the node's memory would let the sockets close first. That was not built: it needs a raw `clone`, must hold the folder's lock until the writes have ended, and does nothing for a machine that dies.
