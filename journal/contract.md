@@ -31,6 +31,8 @@ Recording it is exact, and can refuse a busy shared connection for good. No exac
 | **Drain** (chosen): after 250 ms of followers alone, keep all replies and refuse all input until nothing is unanswered | Commands to other partitions are refused for about one commit |
 
 The drain is a third time constant beside the two deadlines. It decides only when a connection is served again, and never lets a command pass.
+At first its 250 ms ran by the clock, so it refused what was left of the input that had piled up behind a stuck write. They now run by when the followers arrived.
+One connection sent a gateway 1,300 to 6,300 `GET`s a second, and 600 `INCR`s to a paused primary, on a busy machine. Of the `GET`s, 17% and 19% were refused before, and 0, 0, 0 and 0.4% after. Those that arrive during a drain still are.
 
 **Unread input.** The pipeline notes how many bytes have arrived each time that replies leave while input waits. What lies beyond such a mark is new, unless the socket was nearly full or a request lies across the mark.
 The latter is tighter than the rule asks. go-redis writes a pipeline in pieces that end in mid-command, and resends all of it after a first refusal.
@@ -138,4 +140,4 @@ Two more showed while a primary was out with no failover:
 
 - A script that a gateway had already sent waited 3.4 s, although it took nothing. Whatever might return the only copy of some data was awaited for 4 s. Now only what is known to remove data for good is, and the gateway's `EXPIRE` makes a request impatient at its node.
   With the primary or both backups paused, a pipeline of scripts got its `UNKNOWN` after 1.5 to 1.8 s, in four runs. The cost is that a script whose pop turns out to be final gets `UNKNOWN` as soon as it would at a node. An `XREAD` across slots took 4 s, and now times out as a walk does.
-- On a shared connection with thousands of `GET`s a second, up to 16% of those to healthy partitions were refused in some runs. Release 0.4.0 refused none of those, but a quarter of such `INCR`s, where now none are.
+- On a shared connection with thousands of `GET`s a second, up to 16% of those to healthy partitions were refused in some runs. Release 0.4.0 refused none of those, but a quarter of such `INCR`s, where now none are. The cause was [an early drain](#what-a-refusal-holds-back).

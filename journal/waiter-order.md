@@ -68,7 +68,7 @@ even if waits were replicated. In the first, B must get the job at some time t, 
 So any rule that serves B at all passes A in some run, and a timer only chooses which. The old one chose 600 ms, and made every job wait that long after each failover or move.
 
 The timer is gone. A waiter takes its place, by the time at which it began, as soon as it reaches the primary. The waiters of one gateway or Go client return in order on one link
-(`driver/blocking_line.go`). The proof does not cover those, or a plain pop through the waiter's own gateway: see [what is still open](bugs/M12.md).
+(`driver/blocking_line.go`). The proof does not cover those, or a pop through the waiter's own gateway, which [now waits for it](bugs/M12.md).
 
 The timer had hidden four races in that line. Without it, a checker saw 5 swaps in 7,000 scenes under faults, and then 2 in 6,600. After these fixes it saw none in 10,900, on three and five copies.
 

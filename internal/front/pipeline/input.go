@@ -159,11 +159,12 @@ func (p *Pipeline) BeforeSending(now time.Duration, heldBack bool) bool {
 }
 
 // AfterSending must be called once replies have been sent. It begins a drain if one is needed.
+// A chain is measured by when its commands arrived, or a drain would refuse all the input that has piled up behind a stuck write.
 func (p *Pipeline) AfterSending() {
 	if p.awaitsSince {
 		p.awaitsSince, p.marks[len(p.marks)-1].since = false, p.oldestUnseen()
 	}
-	if p.followedAt != p.now || p.now-p.causedAt < longestChain {
+	if p.followedAt != p.now || p.arrival.sentAt-p.causedAt < longestChain {
 		return
 	}
 	goesOn := p.reading == behind || p.HasUnsentRefusal()

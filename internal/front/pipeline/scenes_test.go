@@ -147,3 +147,19 @@ func TestAMessageFollowsRedirectsOnlyToOneNode(t *testing.T) {
 		}
 	}
 }
+
+func TestInputThatPiledUpBehindARefusalIsNotDrained(t *testing.T) {
+	s := newScene().arrive()
+	s.hasUnread = true
+	for range 3 {
+		s.write()
+	}
+	s.at(10).answer(command.Unavailable)
+	if s.at(11).answer(command.OutOfTurn); s.pipe.IsDraining() {
+		t.Fatal("the commands to other partitions that were sent before the refusal are refused")
+	}
+	s.pipe.Consume(1) // from here on, the input has come after that
+	if s.at(12).answer(command.OutOfTurn); !s.pipe.IsDraining() {
+		t.Error("the chain of refusals has no end")
+	}
+}
