@@ -16,6 +16,7 @@ One small machine takes about 105,000 packets a second, and a request with its r
 | Whose edge | By the client's host, or in turn for a host with over a sixteenth of an edge's share | By host alone: a few large hosts spread badly. By connection alone: each fetch of the slots would move the client |
 | When an edge is cut off | Its primary has not answered `PING` for 2 s of an active epoch | A read of the partition: one long command would close all edges, and send every client to the primary |
 | When edges are added | Each client of an old edge is dealt again, once | Leaving them: every edge accepts the slot, so nobody would ever move |
+| Which nodes | Any sound node, then a limp one, and a backup of the slot last. An edge gives way when a better node is free | A backup before a limp node: on a cluster of small machines that backup lost a third of its core |
 | Memory for copies | What the node's own sorted sets leave of its heap, less a tenth of `--memory`. Without room it relays | A fixed share, which every node that is no edge would waste |
 | Links to the primary | One for all of an edge's loops, with its batches spaced so that all edges together fit the primary's machine | One for each loop, each sending at once: the primary's packets then rise with the number of edges |
 

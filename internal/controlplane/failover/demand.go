@@ -73,7 +73,8 @@ func (d *Director) watchSlots(loads map[clustermap.Slot]control.SlotUsage) (slot
 func (p *edgePlan) wouldHelp(node *clustermap.Node) bool {
 	m := p.state.Map
 	besideEdge := slices.ContainsFunc(p.edges, func(edge clustermap.Edge) bool { return m.Node(edge.Node).Machine == node.Machine })
-	return !besideEdge && !p.besideReplica(node) && p.nodes[node.ID-1].cpu.Idle >= leastIdle && !placement.Cramps(p.sizes[p.partition.ID].needsMemory, node)
+	hasCPU := !node.Bar.IsLimp() && p.nodes[node.ID-1].cpu.Idle >= leastIdle
+	return !besideEdge && !p.besideReplica(node) && hasCPU && !placement.Cramps(p.sizes[p.partition.ID].needsMemory, node)
 }
 
 // callsForEdges reports whether a slot's clients take too much of its primary's CPU or packets. Edges take its

@@ -110,7 +110,26 @@ func MostEdgesIn(m *clustermap.Map, slot clustermap.Slot) (count int) {
 func (p *edgePlan) isMakeshift(edge clustermap.Edge) bool {
 	hasJustPaused := p.silent(edge.Node) && p.now.Sub(p.nodes[edge.Node-1].heard) < firstWordWithin // its time may have gone on a fill
 	isLongLame := edge.Stage == clustermap.EdgePreparing && p.isLame(edge) && !hasJustPaused && p.timeInStage(edge) >= replaceLameAfter
-	return isLongLame || edge.Node == p.partition.Primary().Node || p.state.Map.Node(edge.Node).Bar.IsLimp()
+	return isLongLame || edge.Node == p.partition.Primary().Node
+}
+
+// An edge gives way to a node of a lower grade. A limp one slows its own clients, but a busy backup slows every write.
+const (
+	gradeSound = iota
+	gradeLimp
+	gradeBackup
+)
+
+func (p *edgePlan) grade(node clustermap.NodeID) int {
+	if _, isReplica := p.partition.Replica(node); isReplica {
+		return gradeBackup
+	}
+	return gradeLimp * demerit(p.state.Map.Node(node).Bar.IsLimp())
+}
+
+// countUpTo counts the edges that are kept, and of some grade or a lower one.
+func (p *edgePlan) countUpTo(grade int) int {
+	return p.count(func(edge clustermap.Edge) bool { return p.isKept(edge) && p.grade(edge.Node) <= grade })
 }
 
 func (p *edgePlan) count(matches func(clustermap.Edge) bool) (count int) {
@@ -144,8 +163,8 @@ func (p *edgePlan) closeFailed() {
 }
 
 func (p *edgePlan) recruit(wanted int) {
-	for p.count(p.isKept) < wanted {
-		candidates := p.candidates()
+	for p.countUpTo(gradeSound) < wanted {
+		candidates := slices.DeleteFunc(p.candidates(), func(node *clustermap.Node) bool { return p.countUpTo(p.grade(node.ID)) >= wanted })
 		if len(candidates) == 0 {
 			return
 		}
@@ -160,7 +179,7 @@ func (p *edgePlan) recruit(wanted int) {
 func (p *edgePlan) candidates() (nodes []*clustermap.Node) {
 	for _, node := range p.state.Map.Nodes {
 		isEdge := slices.ContainsFunc(p.edges, func(edge clustermap.Edge) bool { return edge.Node == node.ID })
-		isWell := canBeEdge(node) && !node.Bar.IsLimp() && p.nodes[node.ID-1].reported && !p.silent(node.ID)
+		isWell := canBeEdge(node) && p.nodes[node.ID-1].reported && !p.silent(node.ID)
 		if isWell && !isEdge && node.ID != p.partition.Primary().Node && (p.hot.Manual || p.wouldHelp(node)) {
 			nodes = append(nodes, node)
 		}
@@ -176,6 +195,7 @@ func (p *edgePlan) drawbacks(node *clustermap.Node) []int {
 		otherSlots += demerit(isEdge)
 	}
 	return []int{
+		p.grade(node.ID),
 		demerit(node.Machine == m.Node(p.partition.Primary().Node).Machine),
 		demerit(placement.Cramps(p.sizes[p.partition.ID].needsMemory, node)),
 		demerit(p.besideReplica(node)),
@@ -210,17 +230,21 @@ func (p *edgePlan) openReady() {
 
 // closeSurplus closes the edges that are of least use first.
 func (p *edgePlan) closeSurplus(wanted int) {
-	for _, stage := range []clustermap.EdgeStage{clustermap.EdgePreparing, clustermap.EdgeOpen} {
-		for i, edge := range slices.Backward(p.edges) {
-			if edge.Stage == stage && p.isKept(edge) && p.count(p.isKept) > wanted {
-				p.edges[i].Stage = clustermap.EdgeClosing
+	// Among many edges, the others can take one's clients while its replacement fills.
+	openKept := func() int { return p.count(func(edge clustermap.Edge) bool { return isOpen(edge) && p.isKept(edge) }) }
+	leastOpen := wanted - wanted/4
+	for grade := gradeBackup; grade >= gradeSound; grade-- {
+		for _, stage := range []clustermap.EdgeStage{clustermap.EdgePreparing, clustermap.EdgeOpen} {
+			for i, edge := range slices.Backward(p.edges) {
+				isSurplus := edge.Stage == stage && p.isKept(edge) && p.grade(edge.Node) == grade && p.countUpTo(grade) > wanted
+				if isSurplus && (!isOpen(edge) || openKept() > leastOpen) {
+					p.edges[i].Stage = clustermap.EdgeClosing
+				}
 			}
 		}
 	}
-	// Among many edges, the others can take a makeshift's clients while its replacement fills.
-	lacking := wanted - p.count(func(edge clustermap.Edge) bool { return isOpen(edge) && p.isKept(edge) })
 	for i, edge := range p.edges {
-		if !p.isKept(edge) && (lacking <= 0 || isOpen(edge) && lacking <= wanted/4) {
+		if !p.isKept(edge) && (openKept() >= wanted || isOpen(edge) && openKept() >= leastOpen) {
 			p.edges[i].Stage = clustermap.EdgeClosing
 		}
 	}

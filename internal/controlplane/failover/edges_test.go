@@ -189,6 +189,38 @@ func TestSlowFillsAddNoEdgeBeyondThoseWanted(t *testing.T) {
 	e.expectEdges(3, 4)
 }
 
+// A backup that serves as an edge has less time for the slot's commits.
+func TestABackupIsAnEdgeOnlyForWantOfAnyOtherNode(t *testing.T) {
+	e := newEvent(t, 7)
+	var others []clustermap.NodeID
+	for _, node := range e.state.Map.Nodes {
+		if _, isReplica := e.state.Map.PartitionOf(eventSlot).Replica(node.ID); !isReplica {
+			others = append(others, node.ID)
+		}
+	}
+	expectOthers := func() {
+		t.Helper()
+		if e.expectEdges(4, 4); !slices.Equal(slices.Sorted(slices.Values(e.open())), others) {
+			t.Fatalf("the edges are %v, want %v", e.open(), others)
+		}
+	}
+	e.apply(&Command{Barrings: []Barring{{Member: e.member(others[0]), Bar: clustermap.StarvedOfCPU}}})
+	e.orderEdges(4)
+	expectOthers()
+	e.orderEdges(6)
+	e.expectEdges(6, 6)
+	e.orderEdges(4)
+	expectOthers()
+
+	e.orderEdges(0)
+	e.quiet[others[1]] = true
+	e.run(silentAfter + control.HeartbeatInterval)
+	e.mustOrder(Order{Hot: &HotOrder{Key: eventKey, Edges: 4}})
+	clear(e.quiet)
+	e.run(2 * time.Second)
+	expectOthers()
+}
+
 func TestLoadBringsEdgesAndTheyOutlastIt(t *testing.T) {
 	e := newEvent(t, 12)
 	lone := func(ops int64) control.SlotUsage { return control.SlotUsage{OpsPerSecond: ops, Exchanges: ops} }

@@ -38,13 +38,14 @@ func (n *node) reportEdges(report *control.Report) {
 				Slot: hot.Slot, AsOf: n.clusterMap.Version, CutOff: n.striking && n.chance(0.1), Filling: n.striking && n.chance(0.3),
 			})
 		}
-		if !n.historyLost && n.maps.latest.Created() && n.maps.latest.PartitionOf(hot.Slot).Primary() == n.self {
+		if !n.historyLost && n.maps.latest.Created() && n.maps.latest.Current(n.self) && n.maps.latest.PartitionOf(hot.Slot).Primary() == n.self {
 			n.checkDetours(hot)
 		}
 	}
 }
 
 // checkDetours requires that the edges to which a primary sends its clients do not send them back.
+// A process that has been superseded does not count, since the edges send clients to its successor.
 func (n *node) checkDetours(hot *clustermap.HotSlot) {
 	for _, edge := range hot.Edges {
 		other := n.members[n.maps.latest.Node(edge.Node).Member()]
