@@ -165,6 +165,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [stages](stages.md): Where the time of a request goes, from samples.
 - [past-the-limit](past-the-limit.md): Overload of a machine's packets, and through gateways.
 - [wide-timing](wide-timing.md): Every command family is timed beside Valkey, by every route.
+- [everyday-commands](everyday-commands.md): What a GET or a SET costs, and the test that keeps it from growing.
 
 ## Measurements and reviews
 

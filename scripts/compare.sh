@@ -29,6 +29,7 @@ options:
   --tallow PATH            the binary that serves (default: the generator's)
   --generator PATH         the binary that generates load (default: built from this tree)
   --nodes N                Tallow's nodes, 3 or more (5)
+  --partitions N           (enough for 64 replicas a node, about as in a large cluster)
   --node-flags 'FLAGS'     more flags for `tallow node`
   --edges N                after the load, make this many of the nodes edges for the board
   --delay DURATION         delay each packet between Tallow's nodes by this, such as 500us for a round trip of 1 ms
@@ -62,6 +63,7 @@ load=(--full)
 tallow=
 generator=
 nodes=5
+partitions=
 node_flags=()
 edges=
 delay=
@@ -89,6 +91,7 @@ while [[ ${1:-} == -* ]]; do
     --tallow) tallow=$2 ;;
     --generator) generator=$2 ;;
     --nodes) nodes=$2 ;;
+    --partitions) partitions=$2 ;;
     --node-flags) read -ra node_flags <<<"$2" ;;
     --edges) edges=$2 ;;
     --delay) delay=$2 ;;
@@ -208,7 +211,7 @@ start_tallow() {
   done
   start_nodes
   await listening "$port"
-  timeout 60 "$tallow" init --controllers "$controllers" --nodes "$nodes" --partitions 4096 >&2
+  timeout 60 "$tallow" init --controllers "$controllers" --nodes "$nodes" --partitions "${partitions:-$((64 * nodes / 3))}" >&2
   if [[ $system == tallow-gateway || -n $companion ]]; then
     for ((i = 0; i < gateways; i++)); do
       server_cores=${gateway_cores[i]:-${gateway_cores[-1]}} serve "g$i" "$tallow" gateway \

@@ -17,7 +17,7 @@ Starts 4 nodes and 3 controllers, loads the board, and takes each STEP beside sc
 options:
   --members N              (40000000)
   --players N              players of 4.4 KB to load beside the board, for a repair to copy (0)
-  --partitions N           (4096)
+  --partitions N           (85, for 64 replicas a node)
   --updates N              score updates a second, with half as many reads (100000)
   --seconds N              how long the load lasts in each step (15); in a move or a repair, three times that
   --memory SIZE            of each node (8GiB)
@@ -29,7 +29,7 @@ options:
 TEXT
 }
 
-members=40000000 players=0 partitions=4096 updates=100000 seconds=15 memory=8GiB port=7400 tallow='' kept=''
+members=40000000 players=0 partitions=85 updates=100000 seconds=15 memory=8GiB port=7400 tallow='' kept=''
 server_cores=0-21 generator_cores="22-$(($(getconf _NPROCESSORS_ONLN) - 1))"
 while [[ ${1:-} == -* ]]; do
   case $1 in

@@ -14,7 +14,7 @@ import (
 type devCommand struct {
 	Dir        localPath `default:"./tallow-data" help:"Folder for every member's data and logs."`
 	Nodes      int       `placeholder:"3" help:"Number of storage nodes. An existing folder keeps its own."`
-	Partitions int       `placeholder:"4096" help:"Number of partitions. An existing folder keeps its own."`
+	Partitions int       `placeholder:"64" help:"Number of partitions. An existing folder keeps its own."`
 	Copies     int       `placeholder:"3" help:"Replicas of each partition, 3 or 5, with as many controllers and, by default, nodes. An existing folder keeps its own."`
 	Listen     string    `default:"127.0.0.1" placeholder:"HOST" help:"The gateway's host, such as 0.0.0.0 in a container. Beyond loopback it needs a password. The other members stay on loopback."`
 	Port       int       `default:"6379" help:"The gateway's port. The other members take the ports above it."`

@@ -68,7 +68,7 @@ func (c bystanderCommand) Run(ctx context.Context) error {
 
 // neighbour returns a key of another partition that has the same primary at present. The balancer may leave none.
 func neighbour(c *client.Client, key string) (other string, found bool) {
-	const partitions = 4096
+	partitions := c.PartitionCount()
 	primary, partition := c.Primary(key), clustermap.SlotOf(key).Partition(partitions)
 	for i := range clustermap.SlotCount {
 		other = "bystander:" + strconv.Itoa(i)

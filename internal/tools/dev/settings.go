@@ -13,8 +13,9 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// DefaultPartitions is for a new folder.
-const DefaultPartitions = 4096
+// defaultPartitions gives each of three nodes about as many replicas as a node of a large cluster holds.
+// Thousands would make spread writes much dearer: see journal/everyday-commands.md.
+const defaultPartitions = 64
 
 const (
 	settingsFile = "dev.json"
@@ -39,7 +40,7 @@ func loadSettings(config Config) (s settings, isNew bool, err error) {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		copies := cmp.Or(config.Copies, clustermap.LeastCopies)
-		return settings{settingsVersion, cmp.Or(config.Nodes, copies), cmp.Or(config.Partitions, DefaultPartitions), copies}, true, nil
+		return settings{settingsVersion, cmp.Or(config.Nodes, copies), cmp.Or(config.Partitions, defaultPartitions), copies}, true, nil
 	}
 	if err != nil {
 		return s, false, err
