@@ -32,10 +32,11 @@ const (
 )
 
 var countedGoroutine guintptr
+var countedBubble *synctestBubble
 var counted int64
 
 func countWork(price int64) {
-	if countedGoroutine != 0 && getg().m.curg == countedGoroutine.ptr() {
+	if countedGoroutine != 0 && getg().m.curg == countedGoroutine.ptr() || countedBubble != nil && getg().bubble == countedBubble {
 		counted += price
 	}
 }
@@ -70,11 +71,13 @@ func CountLookup[M ~map[K]V, K comparable, V any](table M) M {
 }
 
 func CountedNanoseconds() int64 { return counted / 1000 }
-func CountDuring(work func()) (nanoseconds int64) {
+func CountDuring(work func(), inBubble bool) (nanoseconds int64) {
 	before := counted
-	countedGoroutine.set(getg())
+	if countedGoroutine.set(getg()); inBubble {
+		countedBubble = getg().bubble
+	}
 	work()
-	countedGoroutine = 0
+	countedGoroutine, countedBubble = 0, nil
 	return (counted - before) / 1000
 }
 `
@@ -86,7 +89,9 @@ import (
 	"time"
 )
 
-func init() { measure = func(work func()) time.Duration { return time.Duration(runtime.CountDuring(work)) } }
+func init() {
+	measure = func(work func(), inBubble bool) time.Duration { return time.Duration(runtime.CountDuring(work, inBubble)) }
+}
 `
 
 // An overlay has the files of the counting build that differ, by their paths.

@@ -17,7 +17,7 @@ import (
 )
 
 // measure is set in the counting build.
-var measure func(work func()) time.Duration
+var measure func(work func(), inBubble bool) time.Duration
 
 // Rerun runs the calling test in the counting build, and reports true. In that build it reports false at once.
 // The packages named count too, beside those that run commands.
@@ -78,7 +78,10 @@ func replaceWithCopy(module, dir string) (modfile string, err error) {
 
 // Of returns the time that work would take at a fixed price for each thing counted. It follows the goroutine into
 // coroutines, and leaves out all others. Only one measurement may run at a time. Meanwhile coroutines pause by this count.
-func Of(work func()) time.Duration { return measure(work) }
+func Of(work func()) time.Duration { return measure(work, false) }
+
+// OfBubble is Of for all the goroutines of the caller's synctest bubble. GOMAXPROCS must be 1.
+func OfBubble(work func()) time.Duration { return measure(work, true) }
 
 var passes = regexp.MustCompile(`(?m)^\s*(=== |--- PASS).*\n`)
 

@@ -1,0 +1,165 @@
+package pathwork
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/storetest"
+	"lanternfall.example/tallow/internal/testing/workcount"
+)
+
+const (
+	recordFile = "testdata/work.txt"
+	// A count may pass its record by mostGrowth. One that has fallen by mostSaving must be recorded, or it could grow back unseen.
+	mostGrowth, mostSaving = 0.05, 0.2
+	// The cheapest of so many rounds counts. Others may have a sampled request, or a table that grows.
+	rounds, commandsInRound = 64, 16
+	boardMembers            = 2000
+)
+
+// A kind makes the command of some number, and the reply that it must get. Prepare, if set, is run first, uncounted.
+type kind struct {
+	name             string
+	prepare, command func(round, i int) (command, reply string)
+}
+
+func set(_, i int) (command, reply string) {
+	return fmt.Sprintf("SET key:%02d 0123456789", i), "+OK\r\n"
+}
+
+var kinds = []kind{
+	{name: "get", prepare: set, command: func(_, i int) (string, string) { return fmt.Sprintf("GET key:%02d", i), "$10\r\n0123456789\r\n" }},
+	{name: "set", command: set},
+	{
+		name:    "pop",
+		prepare: func(_, i int) (string, string) { return "RPUSH jobs job", fmt.Sprintf(":%d\r\n", i+1) },
+		command: func(int, int) (string, string) { return "LPOP jobs", "$3\r\njob\r\n" },
+	},
+	{name: "score", command: func(round, i int) (string, string) {
+		id := fmt.Sprintf("%d-%04d%02d", time.Now().UnixMilli(), round, i)
+		return fmt.Sprintf("ONCE %s ZINCRBY board 1 player:%d", id, 100+i), fmt.Sprintf("$4\r\n%d\r\n", 1101+i+round)
+	}},
+}
+
+func TestEverydayCommandsTakeNoMoreWork(t *testing.T) {
+	const internal = "lanternfall.example/tallow/internal/"
+	if workcount.Rerun(t, internal+"front/...", internal+"client/...", internal+"serve", internal+"repl/replica") {
+		return
+	}
+	runtime.GOMAXPROCS(1)
+	debug.SetGCPercent(-1) // a collection empties the pools
+	var names []string
+	counts := map[string]time.Duration{}
+	for _, route := range []string{"node", "gateway"} {
+		for _, depth := range []int{1, commandsInRound} {
+			synctest.Test(t, func(t *testing.T) {
+				u := connect(t, route)
+				for _, k := range kinds {
+					name := fmt.Sprintf("%s/%s/depth=%d", k.name, route, depth)
+					names, counts[name] = append(names, name), u.workOf(k, depth)
+				}
+			})
+		}
+	}
+	slices.Sort(names)
+	if os.Getenv("TALLOW_TEST_RECORD") != "" {
+		var text []byte
+		for _, name := range names {
+			text = fmt.Appendf(text, "%s %d\n", name, counts[name])
+		}
+		storetest.Must(t, os.WriteFile(recordFile, text, 0o600))
+	}
+	recorded := readRecord(t)
+	for _, name := range names {
+		change := float64(counts[name])/float64(recorded[name]) - 1
+		t.Logf("%s %d", name, counts[name])
+		if change > mostGrowth || change < -mostSaving {
+			t.Errorf("%s: the counted work went from %d to %d (%+.1f%%). If that is meant, run: TALLOW_TEST_RECORD=1 go test -count=1 ./internal/testing/pathwork",
+				name, recorded[name], counts[name], 100*change)
+		}
+	}
+}
+
+func readRecord(t *testing.T) map[string]int {
+	text, err := os.ReadFile(recordFile)
+	storetest.Must(t, err)
+	recorded := map[string]int{}
+	for line := range strings.Lines(string(text)) {
+		name, count, _ := strings.Cut(strings.TrimSpace(line), " ")
+		recorded[name], err = strconv.Atoi(count)
+		storetest.Must(t, err)
+	}
+	return recorded
+}
+
+// A user is a stock client's connection.
+type user struct {
+	t      *testing.T
+	socket net.Conn
+}
+
+// connect starts a cluster with a board.
+func connect(t *testing.T, route string) user {
+	c := startCluster(t)
+	socket, err := map[string]pipeListener{"node": c.atNode, "gateway": c.atGateway}[route].dial(t.Context(), "", "")
+	storetest.Must(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	storetest.Must(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+	u := user{t, socket}
+	for i := range boardMembers {
+		u.exchange(encode(nil, fmt.Sprintf("ZADD board %d player:%d", 1000+i, i)), []byte(":1\r\n"))
+	}
+	return u
+}
+
+// workOf returns the work of one command, in pipelines of some depth.
+func (u user) workOf(k kind, depth int) time.Duration {
+	var works []time.Duration
+	for round := range rounds {
+		if k.prepare != nil {
+			u.script(k.prepare, round, depth)()
+		}
+		works = append(works, workcount.OfBubble(u.script(k.command, round, depth)))
+	}
+	return slices.Min(works) / commandsInRound
+}
+
+// script encodes a round, and returns what plays it.
+func (u user) script(command func(round, i int) (string, string), round, depth int) (play func()) {
+	requests, replies := make([][]byte, commandsInRound/depth), make([][]byte, commandsInRound/depth)
+	for i := range commandsInRound {
+		request, reply := command(round, i)
+		requests[i/depth], replies[i/depth] = encode(requests[i/depth], request), append(replies[i/depth], reply...)
+	}
+	return func() {
+		for i := range requests {
+			u.exchange(requests[i], replies[i])
+		}
+	}
+}
+
+func encode(wire []byte, command string) []byte {
+	return resp.AppendCommand(wire, strings.Fields(command)...)
+}
+
+// exchange returns when the cluster has nothing left to do.
+func (u user) exchange(requests, replies []byte) {
+	_, err := u.socket.Write(requests)
+	storetest.Must(u.t, err)
+	got := make([]byte, len(replies))
+	if _, err := io.ReadFull(u.socket, got); err != nil || string(got) != string(replies) {
+		u.t.Fatalf("%q got %q, %v; want %q", requests, got, err, replies)
+	}
+	synctest.Wait()
+}
