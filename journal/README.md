@@ -13,7 +13,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [any-two-disks-removed](any-two-disks-removed.md): The primary's own sync is always needed, so commits on any two disks were taken out.
 - [whole-set](whole-set.md): Why a commit can't wait for every backup. It waited for those that kept pace, until the next page.
 - [sent-to-all](sent-to-all.md): A commit waits for the fastest quorum, and its entry has by then left for the other backups.
-- [failover-tail](failover-tail.md): After a kill, the longest wait is set by the core's spare capacity, not by reconnecting.
+- [failover-tail](failover-tail.md): After a kill, the longest wait comes from the process's slow exit and the core's spare capacity, not from reconnecting.
 - [spread-work](spread-work.md): A large batch of reads begins its round early. Fewer steps for a write gained little.
 - [commit-path](commit-path.md): Nodes replicate in rounds, with few partners.
 - [shared-log](shared-log.md): All partitions share one log, from which any segment can be trimmed.

@@ -1,6 +1,6 @@
 # The longest wait when the primary is killed
 
-**The target of 150 ms is met at the finale, and missed at 100,000 updates a second.** Nothing was changed for it, since the trace put the wait in the core's spare capacity, and not in reconnecting.
+**The target of 150 ms is missed.** The finale met it until the log's writes became asynchronous, and a killed process began to keep its sockets open for longer. At 100,000 updates a second the core also has too little to spare. Reconnecting is not the cause, and nothing has been changed.
 
 ## Method
 
@@ -36,7 +36,20 @@ Each also fetched and parsed all 4,096 ranges, at the kill and again at the end 
 A node without a replica names the dead primary in `MOVED` until the map changes. We guessed that stock clients lose time by backing off then, and had it name a backup once the primary's link had closed.
 In three turns each, 500 clients paused 0 to 3 times either way, and the longest wait was the same. The map changes within a few ms of that close.
 
+## With bundles and the new write path
+
+These are two runs each of fa9ff8a8 and its parent, which differ only in a test, on another quiet machine. The times are in ms.
+
+| load | longest wait before the kill | until the seal | longest gap | longest wait |
+| --- | --- | --- | --- | --- |
+| The finale, stock clients | 6, 7 | 91, 72 | 126, 106 | 222, 163 |
+| 100,000 updates a second, the Go client | 22, 53 | 91, 92 | 129, 169 | 305, 635 |
+| The same, stock clients | 1,402, 758 | 90, 122 | 175, 216 | 1,729, 1,704, with refusals |
+
+The finale's runs lasted 11 s and had a move, which cost 21 and 25 ms. Their p99 was 80. Stock clients overloaded the primary at the higher rate with no fault at all, which has not been traced.
+
 ## What is left
 
-The log's asynchronous writes make a killed process keep its sockets open for longer: about 32 ms more on a quiet machine. On a busy one, a small board's longest wait rose from about 30 ms to 120, where `--silence` takes over.
+**The seal now comes 55 to 105 ms later**, and that is the largest stage. The kernel ends a killed process's asynchronous I/O before it closes its sockets. That was measured by itself at 32 ms, and we infer that it explains the rest too.
+The longer gap also multiplies the backlog, which a core at 95% drains slowly.
 A second process that shared the node's memory would let the sockets close first. That was not built: it needs a raw `clone`, must hold the folder's lock until the writes have ended, and does nothing for a machine that dies.
