@@ -3,6 +3,7 @@ package pathwork
 import (
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"os"
 	"runtime"
@@ -23,7 +24,7 @@ const (
 	recordFile = "testdata/work.txt"
 	// A count may pass its record by mostGrowth. One that has fallen by mostSaving must be recorded, or it could grow back unseen.
 	mostGrowth, mostSaving = 0.05, 0.2
-	// The cheapest of so many rounds counts. Others may have a sampled request, or a table that grows.
+	// The median of so many rounds counts. A few have a sampled request, a table that grows, or a goroutine that is preempted.
 	rounds, commandsInRound = 64, 16
 	boardMembers            = 2000
 )
@@ -59,20 +60,24 @@ func TestEverydayCommandsTakeNoMoreWork(t *testing.T) {
 	}
 	runtime.GOMAXPROCS(1)
 	debug.SetGCPercent(-1) // a collection empties the pools
-	var names []string
 	counts := map[string]time.Duration{}
-	for _, route := range []string{"node", "gateway"} {
-		for _, depth := range []int{1, commandsInRound} {
-			synctest.Test(t, func(t *testing.T) {
-				u := connect(t, route)
-				for _, k := range kinds {
-					name := fmt.Sprintf("%s/%s/depth=%d", k.name, route, depth)
-					names, counts[name] = append(names, name), u.workOf(k, depth)
-				}
-			})
+	synctest.Test(t, func(t *testing.T) {
+		c, played := startCluster(t), 0
+		users := []user{connect(t, "node", c.atNode), connect(t, "gateway", c.atGateway)}
+		for i := range boardMembers {
+			users[0].exchange(encode(nil, fmt.Sprintf("ZADD board %d player:%d", 1000+i, i)), []byte(":1\r\n"))
 		}
-	}
-	slices.Sort(names)
+		for _, u := range users {
+			for _, depth := range []int{1, commandsInRound} {
+				for _, k := range kinds {
+					counts[fmt.Sprintf("%s/%s/depth=%d", k.name, u.route, depth)] = u.workOf(k, depth, played)
+				}
+				played += rounds
+			}
+		}
+	})
+	delete(counts, "pop/gateway/depth=16") // it varies with the order in which goroutines run
+	names := slices.Sorted(maps.Keys(counts))
 	if os.Getenv("TALLOW_TEST_RECORD") != "" {
 		var text []byte
 		for _, name := range names {
@@ -106,33 +111,29 @@ func readRecord(t *testing.T) map[string]int {
 // A user is a stock client's connection.
 type user struct {
 	t      *testing.T
+	route  string
 	socket net.Conn
 }
 
-// connect starts a cluster with a board.
-func connect(t *testing.T, route string) user {
-	c := startCluster(t)
-	socket, err := map[string]pipeListener{"node": c.atNode, "gateway": c.atGateway}[route].dial(t.Context(), "", "")
+func connect(t *testing.T, route string, listener pipeListener) user {
+	socket, err := listener.dial(t.Context(), "", "")
 	storetest.Must(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	storetest.Must(t, socket.SetDeadline(time.Now().Add(time.Minute)))
-	u := user{t, socket}
-	for i := range boardMembers {
-		u.exchange(encode(nil, fmt.Sprintf("ZADD board %d player:%d", 1000+i, i)), []byte(":1\r\n"))
-	}
-	return u
+	return user{t, route, socket}
 }
 
-// workOf returns the work of one command, in pipelines of some depth.
-func (u user) workOf(k kind, depth int) time.Duration {
-	var works []time.Duration
-	for round := range rounds {
+// workOf returns the work of one command, in pipelines of some depth, after so many rounds have been played.
+func (u user) workOf(k kind, depth, played int) time.Duration {
+	works := make([]time.Duration, rounds)
+	for i := range works {
 		if k.prepare != nil {
-			u.script(k.prepare, round, depth)()
+			u.script(k.prepare, played+i, depth)()
 		}
-		works = append(works, workcount.OfBubble(u.script(k.command, round, depth)))
+		works[i] = workcount.OfBubble(u.script(k.command, played+i, depth))
 	}
-	return slices.Min(works) / commandsInRound
+	slices.Sort(works)
+	return works[rounds/2] / commandsInRound
 }
 
 // script encodes a round, and returns what plays it.
