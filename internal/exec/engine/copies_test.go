@@ -66,6 +66,7 @@ func TestPullsFollowEveryCommittedChange(t *testing.T) {
 			line = breaking[random.IntN(len(breaking))]
 			n.do("ZINCRBY {b}a 1 x; ZINCRBY {b}b 1 x") // both have one version
 			n.pull("{b}b", 0)
+			copied, cursor = n.scores("{b}a"), n.pull("{b}a", 0).Version
 		}
 		n.do(strings.ReplaceAll(line, "%s", playerName(random.IntN(300))))
 		if mayBreak {
