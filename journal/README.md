@@ -65,6 +65,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [bundles](bundles.md): Like updates are admitted together, and applied with one commit.
 - [tree-off-core](tree-off-core.md): The core queues a board's changes of rank, and whoever needs them makes them.
 - [drafts](drafts.md): Socket threads draft the replies to hot reads, and the core checks them.
+- [gateway-copies](gateway-copies.md): A gateway keeps a copy of a hot board exact, by one pull for each batch of reads.
 - [gateway-path](gateway-path.md): Short reads go under request IDs, so that pipelined writes need not wait for them.
 - [overload](overload.md): A crowd is refused, and a bulk job is held back.
 - [starved-hosts](starved-hosts.md): A small backlog must last longer before it counts as overload.
