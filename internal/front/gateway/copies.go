@@ -49,7 +49,7 @@ func (r *copyReader) run(op *conn.Call, parsed *command.Command, slot clustermap
 		op.Refuse(copies.ErrBusy.Error()) // a backup has more time for a fill than the primary
 		return true
 	}
-	if held == nil || !r.IsOpen() {
+	if held == nil {
 		return false
 	}
 	read, way := keeper.Read{Request: &op.Request, Reader: r, IsPull: parsed.Spec == command.ZChanges}, pipeline.Way(2*held.Number)
@@ -61,7 +61,8 @@ func (r *copyReader) run(op *conn.Call, parsed *command.Command, slot clustermap
 		way++ // another goroutine answers those
 	}
 	count := h.client.PartitionCount()
-	if count == 0 || !op.TakeWay(slot.Partition(count), way) {
+	if count == 0 || !r.IsOpen() || !op.TakeWay(slot.Partition(count), way) {
+		h.gateway.copies.NoteBypassed()
 		return false
 	}
 	if !read.IsPull && op.MustShed(slot, func(clustermap.Slot) bool { return false }) { // a full partition is no obstacle

@@ -32,7 +32,10 @@ func (c *Copy) status() Status {
 	}
 }
 
-type counters struct{ reads, relayed, pulls, servedPulls, pulledBytes, fills, audits, wrong atomic.Int64 }
+type counters struct{ reads, relayed, bypassed, pulls, servedPulls, pulledBytes, fills, audits, wrong atomic.Int64 }
+
+// NoteBypassed counts a read that goes to the primary, although Find has returned a copy.
+func (k *Keeper) NoteBypassed() { k.counts.bypassed.Add(1) }
 
 // A Count is one of a Keeper's figures. By Prometheus's convention, the name of one that only grows ends in _total.
 type Count struct {
@@ -56,6 +59,7 @@ func (k *Keeper) Counts() []Count {
 		{"copy_limit_bytes", "Room for copies.", k.config.Memory()},
 		{"copy_reads_total", "Reads that copies have answered.", k.counts.reads.Load()},
 		{"copy_relayed_reads_total", "Reads that have waited for a copy, and then gone to the primary.", k.counts.relayed.Load()},
+		{"copy_bypassed_reads_total", "Reads that have gone to the primary past a ready copy, to keep their connection's order.", k.counts.bypassed.Load()},
 		{"copy_pulls_total", "Pulls of changes.", k.counts.pulls.Load()},
 		{"copy_served_pulls_total", "Pulls of other copies that have been answered here.", k.counts.servedPulls.Load()},
 		{"copy_pulled_bytes_total", "Bytes of changes that have been pulled.", k.counts.pulledBytes.Load()},

@@ -12,16 +12,17 @@ import (
 // A Way is where a command takes effect. The zero Way is its partition.
 type Way uint32
 
-// mostWritesAhead bounds the writes under way that a read waits for. A deeper pipeline is quicker if all of it goes to the partition.
-const mostWritesAhead = 4
+// mostWaiting bounds a partition's queue before a read joins it for another way. A game server's connection
+// reaches it only after a stall of 0.1 s or more, so a primary that is merely slow gets none of its reads.
+const mostWaiting = 16
 
 // TakeWay has the latest command, which is a read of some partition, go some way. It reports false if the read must go to its partition.
-// That is so where it would make a pipeline change ways again and again, since each change takes a round trip.
+// That is so where it would make a deep pipeline change ways again and again, since each change takes a round trip.
 func (p *Pipeline) TakeWay(c *Command, partition clustermap.PartitionID, way Way) bool {
 	if p.mode != Ordered && c.Since != c.Number && !p.continuesRun(c, way) { // only its partition knows whether what it follows has been refused
 		return false
 	}
-	writes := 0
+	isDeep := len(p.queues[partition].waiting) >= mostWaiting
 	for earlier := p.open.newest; earlier != nil && p.mode == Ordered; earlier = earlier.older {
 		if earlier.Is(spanning | part) {
 			return false
@@ -32,10 +33,7 @@ func (p *Pipeline) TakeWay(c *Command, partition clustermap.PartitionID, way Way
 		if earlier.way == way {
 			break
 		}
-		if earlier.Write {
-			writes++
-		}
-		if earlier.state == Waiting || writes > mostWritesAhead {
+		if isDeep {
 			return false
 		}
 	}

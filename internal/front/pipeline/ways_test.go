@@ -52,6 +52,22 @@ func TestWaysKeepOrder(t *testing.T) {
 	}
 }
 
+func TestOnlyADeepPipelineSendsItsReadsToThePartition(t *testing.T) {
+	x := new(crossing)
+	x.pipe.Init(x, time.Hour)
+	x.pipe.Arrive(1, 1, false)
+	for i := range 2 * mostWaiting { // writes and reads alternate, and the first never returns
+		c := new(Command)
+		x.pipe.Add(c, 1)
+		if c.Write = i%2 == 0; !c.Write && x.pipe.TakeWay(c, 0, 1) != (i <= mostWaiting) {
+			t.Fatalf("command %d goes way %d", i, c.way)
+		}
+		x.pipe.Admit(c)
+		x.pipe.Start(c)
+		x.pipe.Pass(c, true)
+	}
+}
+
 func (x *crossing) add(random *rand.Rand) *Command {
 	c := new(Command)
 	x.pipe.Add(c, 1)
