@@ -50,13 +50,20 @@ func (h *handler) runOnOwnPartitions(op *conn.Call, parsed *command.Command) {
 	}
 	h.server.updateTenure()
 	part := h.server.tenure.portionAt(time.Now())
-	own := share{keyspace.Partitions{IDs: part.own, Ask: h.askPartitions}, part.tag}
+	var remote []clustermap.PartitionID
 	if parsed.Spec.Merge == command.MergePages {
-		own.Partitions = h.withRemote(part.own, part.lost)
+		remote = part.lost
 	} else if request.BeginsWalk() && !part.settled {
 		op.Refuse(errUnsettled.Error())
 		return
 	}
+	if slot, isTagged := request.TaggedSlot(); isTagged && h.server.tenure.standsFor(slot, time.Now()) { // the client may ask no other node
+		id := slot.Partition(h.server.partitionCount())
+		if at, isListed := slices.BinarySearch(remote, id); !isListed && !slices.Contains(part.own, id) {
+			remote = slices.Insert(remote, at, id)
+		}
+	}
+	own := share{h.withRemote(part.own, remote), part.tag}
 	op.Go(parsed.Writes(), func(ctx context.Context) ([]byte, error) { return request.Run(ctx, own) })
 }
 
@@ -80,6 +87,9 @@ func (h *handler) walkAsReplica(op *conn.Call, parsed *command.Command, view *to
 
 // withRemote returns some of the node's own partitions and some of others, which can only be scanned. Both lists are in order.
 func (h *handler) withRemote(own, remote []clustermap.PartitionID) keyspace.Partitions {
+	if len(remote) == 0 {
+		return keyspace.Partitions{IDs: own, Ask: h.askPartitions}
+	}
 	isRemote := func(id clustermap.PartitionID) bool {
 		_, found := slices.BinarySearch(remote, id)
 		return found

@@ -87,6 +87,28 @@ func (f *fixture) letPass(passed time.Duration) {
 	}
 }
 
+// go-redis and Jedis send a pattern with a hash tag only to the node that they are shown for its slot.
+func TestEdgeWalksItsSlotForAPatternWithItsTag(t *testing.T) {
+	f, c := startPlain(t)
+	f.backend.lead("b", false)
+	f.letPass(longestScan)
+	const none = `*["0" *[]]`
+	c.converse("SCAN 0 MATCH {b}*", none)
+
+	before := f.backend.Map()
+	hot, keys := *before, fmt.Sprintf(`*["of%d"]`, partitionOf("b"))
+	hot.Hot = []*clustermap.HotSlot{{Slot: clustermap.SlotOf("b"), Edges: []clustermap.Edge{{Node: 1, Stage: clustermap.EdgeOpen}}}}
+	for _, layout := range []*clustermap.Map{&hot, before} { // a client may keep its slots after the edge has gone
+		f.backend.layout.Store(layout)
+		c.converse("SCAN 0 COUNT 100 MATCH {b}*", `*["0" `+keys+"]", "KEYS user:{b}:*", keys)
+		c.converse("SCAN 0", none, "SCAN 0 MATCH {a}*", none, "KEYS b", "*[]", "DBSIZE", ":0")
+	}
+	f.tenure.mu.Lock()
+	f.tenure.edgeUntil[clustermap.SlotOf("b")] = time.Now().Add(-longestScan)
+	f.tenure.mu.Unlock()
+	c.converse("SCAN 0 MATCH {b}*", none)
+}
+
 var unsettled = "-" + errUnsettled.Error()
 
 // The client has walked node 2 already. Nothing tells node 1 that its walk began before the move.

@@ -19,6 +19,9 @@ func SlotOf[T []byte | string](key T) Slot {
 	return Slot(crc % SlotCount)
 }
 
+// HasHashTag reports whether only a part of a key decides its slot.
+func HasHashTag(key string) bool { return len(hashTag(key)) < len(key) }
+
 func hashTag[T []byte | string](key T) T {
 	open := -1
 	for i := range len(key) {

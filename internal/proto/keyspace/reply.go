@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -46,6 +47,20 @@ func NewRequest(parsed *command.Command) Request {
 // BeginsWalk reports whether the request is meant to cover every key, and does not go on from a cursor.
 func (r Request) BeginsWalk() bool {
 	return r.merge != command.MergeRandom && (r.merge != command.MergePages || r.args[0] == "0")
+}
+
+// TaggedSlot returns the slot of the hash tag in the pattern of SCAN or KEYS. Some clients send such a request only to that slot's node.
+func (r Request) TaggedSlot() (slot clustermap.Slot, found bool) {
+	var pattern string
+	if r.merge == command.MergeKeys {
+		pattern = r.args[0]
+	}
+	for i := 1; r.merge == command.MergePages && i+1 < len(r.args); i += 2 {
+		if command.IsWord([]byte(r.args[i]), "match") {
+			pattern = r.args[i+1]
+		}
+	}
+	return clustermap.SlotOf(pattern), clustermap.HasHashTag(pattern)
 }
 
 // Run returns the request's neutral reply, or an error.

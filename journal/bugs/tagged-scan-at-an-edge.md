@@ -1,0 +1,16 @@
+# A scan by hash tag found nothing once its slot had edges
+
+**How it showed.** `SCAN 0 MATCH {event}*` at an edge returned no keys and the cursor 0, and so did `KEYS`. go-redis and Jedis send such a pattern only to the node that they are shown for its slot. So the slot's keys vanished from their scans when the controllers added edges. It was never released.
+
+**Cause.** A node walked only the partitions that it leads. That is complete for a client that asks every node, which is all that was tested.
+
+**Fix.** For a pattern with the hash tag of a slot whose edge it is, a node also scans that slot's partition at its primary. It goes on for ten minutes after it has ceased to be one, as for a partition that it has lost, since nothing redirects a client that has old slots.
+
+| other cure | why not |
+| --- | --- |
+| `MOVED` to the primary | A client that asks every node would fail |
+| The primary leaves those keys to the edges | A client whose slots are from before the edges would find nothing |
+
+An edge can't tell whether its client also asks the primary. If it does, it gets those keys twice, from `KEYS` too. Patterns without that tag, and `DBSIZE`, count each key once.
+
+**Test.** `TestEdgeWalksItsSlotForAPatternWithItsTag`.
