@@ -72,3 +72,21 @@ func TestOnlyALikeWriteInTheSameStateFollowsAPrecedent(t *testing.T) {
 		}
 	}
 }
+
+// It needs a larger grant, which only the Machine can give.
+func TestWriteThatHasExceededAGrantFollowsNoPrecedent(t *testing.T) {
+	p := &judgingPrimary{lockingPrimary: newLockingPrimary()}
+	p.r.host.Machine = p
+	payload := payloadOfLine("ZINCRBY board 1 ann")
+	p.send(payload, true, nil)
+	p.send(payload, true, nil)
+	request := &call.Request{Write: true, Payload: payload}
+	if !p.r.admission.followsPrecedent(&pending{Request: request}) {
+		t.Fatal("a write that has not been stopped does not follow")
+	}
+	for _, stopped := range []pending{{Request: request, diskNeed: 1 << 20}, {Request: request, stops: 1}} {
+		if p.r.admission.followsPrecedent(&stopped) {
+			t.Errorf("a write follows that needs %d bytes, after %d stops", stopped.diskNeed, stopped.stops)
+		}
+	}
+}

@@ -14,22 +14,23 @@ func TestOnlyAWriteWithRoomIsAPrecedent(t *testing.T) {
 	id := fmt.Sprint(n.now, "-a")
 	n.expect("ONCE "+id+" ZINCRBY board 1 ann", ",1")
 	for _, step := range []struct {
-		why               string
-		args              []string
-		backups           *call.Capacity
-		diskNeed          int64
-		admitted, hadRoom bool
+		why                      string
+		args                     []string
+		backups                  *call.Capacity
+		diskNeed                 int64
+		admitted, hadRoom, grant bool
 	}{
-		{"a usual one", nil, &roomy, 0, true, true},
-		{"one that has exceeded a grant", nil, &roomy, 1 << 20, true, false},
-		{"one on a full disk", nil, &full, 0, false, false},
-		{"a retry on a full disk", []string{"ONCE", id}, &full, 0, true, false},
+		{"a usual one", nil, &roomy, 0, true, true, true},
+		{"one that has exceeded a grant", nil, &roomy, 1 << 20, true, false, true},
+		{"one behind a raised grant", nil, &roomy, 0, true, true, true},
+		{"one on a full disk", nil, &full, 0, false, false, false},
+		{"a retry on a full disk", []string{"ONCE", id}, &full, 0, true, false, true},
 	} {
 		c := n.prepare(requestFor(append(step.args, "ZINCRBY", "board", "1", "ann")...).Payload)
-		c.Backups, c.DiskNeed = step.backups, step.diskNeed
+		c.Backups, c.DiskNeed, c.Unapplied = step.backups, step.diskNeed, 1
 		n.onCore(func() {
-			if admitted := n.engine.Admit(testPartition, c, n.now, new(call.Reply)); admitted != step.admitted || c.HadRoom != step.hadRoom {
-				t.Errorf("%s: admitted %t, with room %t", step.why, admitted, c.HadRoom)
+			if admitted := n.engine.Admit(testPartition, c, n.now, new(call.Reply)); admitted != step.admitted || c.HadRoom != step.hadRoom || (c.Grant != nil) != step.grant {
+				t.Errorf("%s: admitted %t, with room %t and grant %x", step.why, admitted, c.HadRoom, c.Grant)
 			}
 		})
 	}

@@ -169,14 +169,17 @@ func (d *garblingDisk) hold(holds bool) {
 	}
 }
 
+func (d *garblingDisk) takeRemains() (remains []*vfs.MemFS) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	remains, d.remains = d.remains, nil
+	return remains
+}
+
 // expectInAllRemains requires that each power cut since the last call has left a prefix of all, with so many entries at least.
 func (d *garblingDisk) expectInAllRemains(t *testing.T, all []replog.Entry, synced int) {
 	t.Helper()
-	d.mutex.Lock()
-	remains := d.remains
-	d.remains = nil
-	d.mutex.Unlock()
-	for _, disk := range remains {
+	for _, disk := range d.takeRemains() {
 		l, err := Open(withoutNode(keepingAll(disk)))
 		if err != nil {
 			t.Fatalf("a power cut was taken for damage: %v", err)
@@ -248,6 +251,26 @@ func TestGarbledBlocksTakeNoSyncedEntry(t *testing.T) {
 				t.Error("no commit overtook another")
 			}
 		})
+	}
+}
+
+// Only the ring has the last commits, and a start empties it. The second cut garbles what that start was writing.
+func TestPowerCutDuringAStartTakesNoSyncedEntry(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	disk := &garblingDisk{MemFS: vfs.NewCrashableMem(), random: random}
+	options := keepingAll(disk)
+	options.Queue = disk
+	l := mustOpen(t, options)
+	var all []replog.Entry
+	for range 16 {
+		all = append(all, entry(clustermap.Seq(len(all)+1), [...]int{10, 100, 3000, 2 * leastCopy}[len(all)%4])...)
+		l.Append(0, 1, all[len(all)-1:])
+		l.sync()
+		for _, left := range disk.takeRemains() {
+			starting := &garblingDisk{MemFS: left, random: rand.New(rand.NewPCG(4, uint64(len(all))))}
+			must(0, must(Open(withoutNode(keepingAll(starting)))).Close())
+			starting.expectInAllRemains(t, all, len(all)-1)
+		}
 	}
 }
 
