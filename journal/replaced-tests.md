@@ -40,3 +40,21 @@ The code passed all of these as it was.
 | The pops' lines and stacks in `internal/serve` | Those that wanted a pop made final now want the opposite. The others start from a full stack, and assert the same order |
 | `TestSuccessorWithdrawsATakeOnlyIfNoQuorumCanHaveHeardOfItsRelease` | It keeps its eight cases, but stops at the decision. `TestTakeOfASilentGatewayIsWithdrawnIfItsPrimaryDies` follows that to the lock |
 | The two tests of a cut (T32) | An expected failure became two assertions |
+
+## The path of a write, after ec9da4a4
+
+A second reading of the tests that changed with [the log's ring](one-write.md), [the commit rule](sent-to-all.md) and [bundles](bundles.md).
+
+| test | verdict |
+| --- | --- |
+| `TestGarbledBlocksTakeNoSyncedEntry` | Stricter. Commits overlap, blocks are also lost, and all that is left must be a prefix. Like the old one, it only starts logs that were closed, though a start after a crash now has more to write. `TestPowerCutDuringAStartTakesNoSyncedEntry` adds that |
+| `wal/damage_test.go` | As strict. Each test waits for the row before it damages it, and asserts the same. `ring_test.go` damages what only the ring has |
+| `TestTornLogTailIsCutOff` | As strict: it tears the row's last record, and erases the copies as before. Torn writes to the ring are left to the tests above |
+| `TestFlippedBitInTheLogIsRepaired` | As strict. The segment has ended by then, so erasing its ring loses nothing, and only the flipped bit can cause the rebuild |
+| `TestWriteBehindALikeOneIsStillJudgedByItsIDAndItsTurn` | **Weaker, and now restored.** Nothing checked the grants, or that a write which has exceeded one follows no precedent. `TestOnlyAWriteWithRoomIsAPrecedent` has the first again, and `TestWriteThatHasExceededAGrantFollowsNoPrecedent` the second |
+| `TestNoOutcomeDependsOnWhereBundlesAreCut` | It asserts the same, and adds locks, dropped replies and deleted keys. Scripts are rarer and the time changes less often, since either now ends a bundle. It passed with 39 other seeds at twice the length |
+| The three tests of waiting for stragglers | Gone with that wait. `commit_test.go` asserts the new rule with each backup as the slow one, and fails without R19 |
+| `TestDeadBackupIsNotWaitedFor` | `TestCommitWaitsOnlyForTheFasterBackup` is stricter, since its backup is not known to be dead |
+| The test of a successor's withdrawals, and `cluster_test.go` | Only their set-up has changed |
+
+The code passed all of these as it was.
