@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -68,5 +69,21 @@ func TestPivotWithManyUndeclaredKeysIsLeftUnlocked(t *testing.T) {
 	}, "EVAL script 1 a", "MSETNX b 1 c 1")
 	if lacked == 0 || lacked > 10 || !decided.pivot().isDeferred {
 		t.Errorf("after %d rounds for its keys, the pivot is unlocked: %t", lacked, decided.pivot().isDeferred)
+	}
+}
+
+// The trial of an open share may find a key absent that an earlier share then fills, and no limit can refuse its Finish.
+func TestShareThatBuildsFromStoredDataVotes(t *testing.T) {
+	for line, isOpen := range map[string]bool{
+		"INCR a": true, "SMEMBERS a": true, "RENAME {p}a {p}b": true,
+		"SRANDMEMBER a -4000000000000000000": false, "HRANDFIELD a -1000000000": false, "ZRANDMEMBER a -1000000000": false,
+		"LCS {p}a {p}b": false, "BITOP OR {p}a {p}b": false, "SUNION {p}a {p}b": false, "ZINTER 2 {p}a {p}b": false,
+		"SUNIONSTORE {p}a {p}b": false, "GEOSEARCHSTORE {p}a {p}b FROMLONLAT 0 0 BYRADIUS 1 km": false, "HEXPIRIES a": false,
+	} {
+		host := new(stillHost)
+		New(host, Request{Commands: []command.Command{*parse(bytes.Fields([]byte("ZINCRBY board 1 m"))), *parse(bytes.Fields([]byte(line)))}}).Start()
+		if got := host.sent[0].share.attempt.isOpen; got != isOpen {
+			t.Errorf("%s: its share is open: %t", line, got)
+		}
 	}
 }

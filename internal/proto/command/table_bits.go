@@ -13,7 +13,7 @@ var bitFamily = family{
 			"key [start] [end] [BYTE|BIT]", "O(N)", "Counts the bits that are set."},
 		{483, "bitpos", clustermap.Level4, -3, Read | Brief, oneKey, NoElements, LoadHeader, NoMerge,
 			"key bit [start] [end] [BYTE|BIT]", "O(N)", "Finds the first bit that is set, or clear."},
-		{484, "bitop", clustermap.Level4, -4, grow | ReplacesFirstKey, KeyPositions{First: 2, Last: -1, Step: 1}, NoElements, LoadValue, NoMerge,
+		{484, "bitop", clustermap.Level4, -4, grow | ReplacesFirstKey | Builds, KeyPositions{First: 2, Last: -1, Step: 1}, NoElements, LoadValue, NoMerge,
 			"AND|OR|XOR|NOT destination key [key ...]", "O(N)", "Combines strings bit by bit, and stores the result."},
 		{485, "bitfield", clustermap.Level4, -2, grow, oneKey, NoElements, LoadHeader, NoMerge,
 			"key [GET encoding offset ...] [OVERFLOW mode] [SET encoding offset integer ...] [INCRBY encoding offset increment ...]",

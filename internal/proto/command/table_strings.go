@@ -49,7 +49,7 @@ var stringFamily = family{
 			"key decrement", "O(1)", "Takes from an integer."},
 		{62, "incrbyfloat", level0, 3, grow, oneKey, NoElements, LoadValue, NoMerge,
 			"key increment", "O(1)", "Adds to a decimal number."},
-		{63, "lcs", level0, -3, Read, twoKeys, FoundElements, LoadValue, NoMerge,
+		{63, "lcs", level0, -3, Read | Builds, twoKeys, FoundElements, LoadValue, NoMerge,
 			"key1 key2 [LEN] [IDX] [MINMATCHLEN length] [WITHMATCHLEN]", "O(length1 × length2)", "Finds the longest common subsequence of two strings."},
 	},
 }

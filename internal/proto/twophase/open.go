@@ -17,11 +17,12 @@ import (
 // This file has what the records and steps know of open shares (G1 to G6). sharing.go has the gate's part.
 
 // MayOpen reports whether a command may be in an open share: it can't stop its block, uses only the keys
-// that it names, stores no large result, and removes nothing that only its reply would keep.
+// that it names, builds no large result, and removes nothing that only its reply would keep. No limit can refuse
+// its Finish, and its trial says little of its cost, since the shares before it may yet fill its keys.
 func MayOpen(cmd *command.Command) bool {
 	dropsReply := cmd.Spec.Is(command.OnlyDeletes) && !cmd.Spec.Is(command.DeletesKeys)
 	return cmd.HasKey && !cmd.Strict && !cmd.HasVersion && !cmd.Takes() && !cmd.MayStream() && !dropsReply &&
-		!cmd.Spec.Is(command.RunsScript|command.FollowsPatterns|command.Blocks|command.ChangesShelf|command.FeedsCopies)
+		!cmd.Spec.Is(command.RunsScript|command.FollowsPatterns|command.Blocks|command.ChangesShelf|command.FeedsCopies|command.Builds)
 }
 
 // A group names those who may hold a key together: the open shares of one pivot (G1).
