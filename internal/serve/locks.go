@@ -249,7 +249,7 @@ func (a *admission) reviewLocked() {
 	})
 	a.gate.isReviewDue = false
 	var heldPop []byte // the commands of the last pop that has had to stay. Thousands of workers may have sent the same
-	isOpen := a.namesOfOpenPops()
+	isOpen, wasReady := a.namesOfOpenPops(), q.ready.Len()
 	for range q.locked.Len() {
 		f := q.locked.Pop()
 		if p := f.requests.Front(); r.Serving() && isCommand(p.Call) {
@@ -272,7 +272,46 @@ func (a *admission) reviewLocked() {
 		}
 		q.ready.Push(f)
 	}
+	q.readySuccessors(wasReady)
 	a.gate.expectsPops = gate.EndReview() && q.locked.Len() > 0
+}
+
+// readySuccessors has each Finish among the ready flows, from some place on, followed by the chain of those that wait for it.
+// With a review for each, a board that all matches hold would pass only a few hundred a second.
+func (q *heldRequests) readySuccessors(from int) {
+	type share struct {
+		slot    clustermap.Slot
+		attempt string
+	}
+	var waiting map[share]*flow
+	for _, f := range q.locked.Items() {
+		if s := f.finish(); s != nil && s.Turn.Time != 0 {
+			if waiting == nil {
+				waiting = map[share]*flow{}
+			}
+			waiting[share{s.Slot, string(s.Turn.After)}] = f
+		}
+	}
+	moved := map[*flow]bool{}
+	for i := from; i < q.ready.Len() && waiting != nil; i++ {
+		if s := q.ready.Items()[i].finish(); s != nil {
+			if next := waiting[share{s.Slot, string(s.Attempt)}]; next != nil && !moved[next] {
+				moved[next] = true
+				q.ready.Push(next)
+			}
+		}
+	}
+	if len(moved) > 0 {
+		q.locked.Truncate(len(slices.DeleteFunc(q.locked.Items(), func(f *flow) bool { return moved[f] })))
+	}
+}
+
+// finish returns the flow's first request if that is a Finish, or else nil.
+func (f *flow) finish() *twophase.Step {
+	if c := f.requests.Front().Call; c != nil && c.Step != nil && c.Step.Kind == twophase.Finish {
+		return c.Step
+	}
+	return nil
 }
 
 func (f *flow) rank() int64 {

@@ -73,7 +73,7 @@ func (t *Transaction) mayRide() bool {
 			return false
 		}
 	}
-	return t.weight() <= heaviestRider && !t.opens()
+	return t.weight() <= heaviestRider && !t.Opens()
 }
 
 // maySeeVersions reports whether a call could tell that the blocks of a convoy give a key the same version.

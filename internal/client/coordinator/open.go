@@ -56,7 +56,8 @@ func (t *Transaction) pivotsOnBoard() bool {
 	return t.hasHotPivot
 }
 
-func (t *Transaction) opens() bool { return t.pivotsOnBoard() && t.canOpen() }
+// Opens reports whether the transaction's next attempt is likely to have open shares.
+func (t *Transaction) Opens() bool { return t.pivotsOnBoard() && t.canOpen() }
 
 // settleOpenness follows the votes, and reports whether the attempt can go on. A partition below clustermap.Level6 has voted as for any share.
 func (a *attempt) settleOpenness() (goesOn bool) {

@@ -23,7 +23,7 @@ const (
 )
 
 func (t *Transaction) mayPeek() bool {
-	if t.peeks >= mostPeeks || t.peeks > 0 && t.opens() || t.isProgram || len(t.Watches) > 0 || len(t.contended) > 0 || t.convoy != nil {
+	if t.peeks >= mostPeeks || t.peeks > 0 && t.Opens() || t.isProgram || len(t.Watches) > 0 || len(t.contended) > 0 || t.convoy != nil {
 		return false
 	}
 	for i := range t.Commands {
@@ -38,7 +38,7 @@ func (t *Transaction) mayPeek() bool {
 func (a *attempt) peek() {
 	for ; a.phase == preparing && a.votesDue == 0; a.peekRound++ {
 		if a.peekRound == checkOthers && !a.peeksAgree() {
-			if !a.opens() {
+			if !a.Opens() {
 				a.lockKeysFirst()
 			}
 			a.stopPeeking(a.peeks + 1)

@@ -26,8 +26,10 @@ type Transaction struct {
 	isPlain bool
 	// isAwaited says that it takes data, and that its caller can wait out an outage for that.
 	isAwaited bool
-	place     streamPlace
-	permit    permit
+	// opens says that it is likely to have open shares.
+	opens  bool
+	place  streamPlace
+	permit permit
 
 	// mu guards the rest, and comes before Client.mu.
 	mu       sync.Mutex
@@ -71,6 +73,7 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 		Crossings: &c.client.identity.crossings, Boards: &c.client.identity.boards,
 		Lines: &c.client.lines, Interpreter: scripts, PopsAgain: c.popsAgain, Referral: c.referral, OnReady: c.onReady,
 	})
+	t.opens = t.machine.Opens()
 
 	t.mu.Lock()
 	t.timer = time.AfterFunc(c.client.options.Timeout, t.timeOut)

@@ -16,6 +16,9 @@ const (
 	slowStep = 40 * time.Millisecond
 	// Steps count as slow for four times as long as one has been, up to longestSlowSpell.
 	longestSlowSpell = 2 * time.Second
+	// A block with open shares is slow if it takes slowBlock longer than twice its three steps could. Others wait for all such blocks
+	// that they find at a key, so half are to be quicker, as long as that leaves leastOpenPermits.
+	slowBlock, leastOpenPermits = 50 * time.Millisecond, 16
 	// Unless steps are slow, a block that takes longestPermit is waiting for a lock or a primary. It then makes way for others.
 	longestPermit = 100 * time.Millisecond
 )
@@ -39,6 +42,10 @@ type permit struct {
 	// isShared says that it is a gateway's, whose many clients must not be made to take turns by a node that is slow whatever its load.
 	isShared bool
 
+	// isOpen says that its block is likely to have open shares.
+	isOpen bool
+
+	takenAt     instant
 	taken, left bool
 	wasDelayed  bool // one of its steps has taken half as long as a slow one
 	timer       *time.Timer
@@ -56,7 +63,9 @@ func (t *throttle) leave(s *permit, served bool) {
 	t.mu.Lock()
 	if s.taken {
 		s.timer.Stop()
-		if served && !s.wasDelayed && t.limit < 4*t.held {
+		if s.isOpen && now()-s.takenAt > slowBlock+6*t.fastest {
+			t.limit = max(t.limit-1, min(t.limit, leastOpenPermits))
+		} else if served && !s.wasDelayed && t.limit < 4*t.held {
 			t.limit = min(t.limit+1, mostPermits)
 		}
 		t.held--
@@ -97,7 +106,7 @@ func (t *throttle) next() (_ *permit, inTime bool) {
 			continue
 		}
 		if s.taken = now() < s.deadline; s.taken {
-			t.held++
+			t.held, s.takenAt = t.held+1, now()
 			s.timer = time.AfterFunc(longestPermit, func() { t.review(s) })
 		}
 		return s, s.taken
@@ -129,6 +138,7 @@ func (t *throttle) noteStep(s *permit, began, ended instant) {
 func (t *Transaction) start() {
 	options := &t.caller.client.options
 	t.permit.deadline, t.permit.isShared = now()+options.Timeout/4, t.caller.mode == forwarded
+	t.permit.isOpen = t.opens
 	if options.Patient {
 		t.permit.deadline += options.Timeout / 2
 	}

@@ -213,8 +213,9 @@ func (r *Records) lockOn(key lockedKey) *Lock {
 
 // LockOf returns the lock of a step's attempt in its slot, or nil. Another attempt under the same request ID has no say over it (T5).
 func (r *Records) LockOf(s *Step) *Lock {
+	own := holderOf(s.Attempt, s.Slot)
 	for _, lock := range r.Locks() {
-		if lock.Slot == s.Slot && (bytes.Equal(lock.Attempt, s.Attempt) || broken.Rule("T5 one attempt finishes another's lock") && s.Kind == Finish) {
+		if lock.Slot == s.Slot && (lock.holder == own && bytes.Equal(lock.Attempt, s.Attempt) || broken.Rule("T5 one attempt finishes another's lock") && s.Kind == Finish) {
 			return lock
 		}
 	}
