@@ -44,7 +44,7 @@ Mean milliseconds for a block on three slots, in three alternating runs of 40. B
 
 ## What remains
 
-- A pivot that can't be locked may act as of the votes' time, if it holds only keys that exist and are no hashes. Otherwise its keys but the board are held, as far as the block names them ([U20](bugs/U20.md)).
+- A pivot that can't be locked may act as of the votes' time, if it holds only keys that exist and are no hashes. Otherwise its keys but the board are held, as far as the block names them ([U20](bugs/U20.md)). [Open shares](open-shares.md) have replaced both.
 - A relative expiry counts from the block's time, which is within the call, though the pivot may look at its keys a commit later.
 - A gateway or Go client of release 0.3 sends no times, and is not protected.
 

@@ -37,7 +37,7 @@ Two rules that a change can break without any compiler error: every path that wr
 | The finale's p99 is about 0.5 ms higher than release 0.2's | [Whole runs](passing-pages.md#whole-runs) |
 | During a move of 40M members, updates wait for up to 0.4 s | [A huge board](huge-board.md#the-move) |
 | On crowded cores a silent fault stalls a partition for 2 to 4 s, and a replica can stay unready for over a minute | [Faults during repairs](faults-during-repairs.md) |
-| An atomic match is a quarter slower than separate blocks, and on 40M members reaches 5,800 a second, not 10,000. Its p99 passes 20 ms near 2,000 | Total CPU, in a flat profile: [the coordinator](block-coordinator.md#fewer-messages) |
+| Matches reach about 4,000 a second on 22 cores, not 10,000, and their p99 passes 20 ms near 2,000 | Total CPU, and trades that drain busy keys: [open shares](open-shares.md#what-stands-in-the-way) |
 | Blocks on the same two keys make only some hundreds a second if they have request IDs or guards, or are scripts that store what they read. On a crowded machine 200 workers with such a script reach the timeout | [Convoys](convoys.md) |
 
 ## Left at the edges

@@ -1,6 +1,6 @@
 # Open shares
 
-The blocks of one board share their locks, and run in the order of its log. `proto/twophase/doc.go` has the rules, G1 to G7.
+The blocks of one board share their locks, and run in the order of its log. `proto/twophase/doc.go` has the rules, G1 to G9.
 
 ## The problem
 
@@ -40,3 +40,42 @@ All but the last were judged by reasoning, or by a model with free CPU.
 
 - **The first hot board in a block's order was the pivot.** Clients learn of boards at different moments, so they chose different pivots, each held the other's, and only timeouts ended that. Now it is the largest, by a rounded size.
 - **A lost Finish held up every later match for 3 s.** Sweeps spare the locks of a coordinator that keeps making new ones, and open shares let it. A share that others wait for has committed, so it is now swept within 0.2 s.
+
+## Pipelines
+
+A block across slots paused its connection. Chaining each Decide to the last by name would have ordered only blocks, and a shared connection also carries scores for the same board. So the Decide goes in the connection's own stream, as any write does, and one that fails stops the log as a refused script does. The pipeline's queues then give order, refusals and timeouts with no new rule.
+
+An open share that meets a lock now waits where it is. Starting again would drop shares that later matches of the same connection hold too, and wait behind those.
+
+## Scripts and intersections
+
+A hot board can't vote, so the Decide does the rest of the work. Checking a guessed reply there would fail whenever a rank moved, and carrying a script's keys would change their names. So the script runs again at the pivot, with the votes as its first replies.
+
+## Results
+
+A quiet 32-core machine ran `scripts/matches.sh`: 12 nodes and 4 gateways on 22 cores, a board of a million, 100,000 players, one of them in a tenth of the matches, and 400 connections. Each hundred matches had ten trades and ten reading blocks. Runs lasted 2 to 4 s, and every account was right after each. Before is b220e31d, in three runs. After is 0978e20c, with each run's figure.
+
+| load | before | after |
+| --- | --- | --- |
+| 2,000 a second offered, with 1,000 single reads | 530 to 769 served, p99 3.9 to 6.7 s | All served, p50 13 ms, p99 26 ms. The reads' p99 is 13 ms |
+| 3,500 offered | | All served, p99 221 ms |
+| As fast as answered | 359 to 412 | 2,034 and 3,356 |
+| The same with even players | 4,058 to 4,564 | 4,208. As separate blocks, 5,953 |
+| One connection, 60 deep, with scores and reads but no trades or reading blocks | 53 to 60 | 1,018. Offered 1,500 without a bound on depth, 527 and 545 |
+| One connection with trades and reading blocks | | 192 |
+| 5,000 offered | | **1,752 and 1,854** |
+| Three boards, 2,000 offered, with 6,000 scores on the first and on the last | | **665 and 687** |
+
+BACKLOG
+
+## What stands in the way
+
+- **CPU.** 4,200 matches took 16 cores, and nothing was cut. The profile is flat: applying takes 27%, system calls 13%, fetching ahead 8%, and the trial of open shares 3%. Fewer steps would help most: one Prepare and one Finish for each node, not each slot.
+- **A trade drains a busy key.** It waits for all the shares that it finds, and the matches behind it wait with their other keys held. A trade whose guard is in its pivot could be open, but it has another pivot.
+- **Trades and reading blocks still pause their connection.** The coordinator can already wait for a turn with shares that vote. `FitsPipeline` must let them in, and `AwaitOverlap` must then exempt only pairs of open blocks.
+- **Replies keep their order**, so a command behind a match waits for its three commits, however the two overlap.
+- **The request ID still lives at the pivot**, so a block whose largest hot board is not first pays for a referral, and [N39](bugs/N39.md) is open. To end both, the first key's share would claim the ID at its Prepare and store the receipt at its Finish, and the commit record would carry the pivot's replies for the sweeps.
+- **One voting share closes them all**, so a match with a guard or script on a player can't use two hot boards. Mixing them needs the votes' clock in the commit record, and holes in the receipt.
+- **A script that goes on to another slot after the board** is refused. The Decide could name the call that it lacks, as a vote names a key.
+- **The order of locks by slot** (`contention.go`, `crossings.go`) stays, since level 5 needs it. Having the older waiter give up the younger holder would replace it and the timers of open shares.
+- The pipeline's simulator has no spread blocks yet. `TestPipelinedMatchesKeepTheirOrder` runs them on real processes.

@@ -51,6 +51,21 @@ func TestCommandOnAnotherKeyArrivesOnlyWhenTheOneBeforeItHasStarted(t *testing.T
 	p.expectEnded(t, p.finishAfter("later", "found"), second)
 }
 
+func TestOneReviewLetsAWholeChainOfFinishesGo(t *testing.T) {
+	p := newLockingPrimary()
+	attempts := []string{"a", "b", "c", "d"}
+	for _, attempt := range attempts {
+		p.openShare(attempt, "INCR wallet")
+	}
+	p.settleSharing()
+	for i := len(attempts) - 1; i >= 0; i-- {
+		p.finishAfter(attempts[i], append([]string{"none"}, attempts...)[i])
+	}
+	if p.r.admission.reviewLocked(); p.r.admission.held.locked.Len() > 0 {
+		t.Errorf("%d Finishes wait for another review", p.r.admission.held.locked.Len())
+	}
+}
+
 func TestFinishesFollowTheirPivotsOrder(t *testing.T) {
 	p := newLockingPrimary()
 	for _, attempt := range []string{"c", "a", "b"} {

@@ -65,3 +65,28 @@ func TestGatewaysBlocksDoNotTakeTurnsBehindSlowCommits(t *testing.T) {
 		}
 	})
 }
+
+// Their steps are fast, and the rest of their time goes in waiting for each other.
+func TestThrottleAdmitsFewerOpenBlocksWhileThoseAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := &throttle{limit: 4 * leastOpenPermits, cutAt: now(), slowUntil: now()}
+		started := make(chan *permit, 1000)
+		for range cap(started) {
+			s := &permit{deadline: now() + time.Hour, isOpen: true}
+			s.start = func(bool) { started <- s }
+			gate.enter(s)
+		}
+		for _, round := range []struct {
+			took time.Duration
+			want int
+		}{{slowBlock + time.Millisecond, leastOpenPermits}, {slowBlock / 2, 2 * leastOpenPermits}} {
+			time.Sleep(round.took)
+			for range len(started) {
+				gate.leave(<-started, true)
+			}
+			if len(started) != round.want {
+				t.Fatalf("after blocks of %v, %d are under way; want %d", round.took, len(started), round.want)
+			}
+		}
+	})
+}

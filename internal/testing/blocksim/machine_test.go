@@ -114,7 +114,9 @@ func (m *machine) interpret(cmd *command.Command, seed uint64, run func(*command
 	program, _ := m.Scripts().Compile(script.NewSource(cmd.Args[1]), settings.Level)
 	request := script.Request{Seed: seed}
 	request.Keys, request.Args = cmd.ScriptInput()
-	program.Run(scriptRun(run), &request, func(whole []byte) { reply = bytes.Clone(whole) })
+	if refusal := program.Run(scriptRun(run), &request, func(whole []byte) { reply = bytes.Clone(whole) }); refusal != "" {
+		return nil, refusal
+	}
 	return reply, nil
 }
 
