@@ -66,7 +66,21 @@ A quiet 32-core machine ran `scripts/matches.sh`: 12 nodes and 4 gateways on 22 
 | 5,000 offered | | **1,752 and 1,854** |
 | Three boards, 2,000 offered, with 6,000 scores on the first and on the last | | **665 and 687** |
 
-BACKLOG
+## Backlogs
+
+The last two rows were collapses. Counting the coordinator's retries showed two causes, which were mended together.
+
+- **A client's limit grew while its matches waited.** It heeded only single steps, and a block that had waited 100 ms raised it. With thousands under way, every trade waited for hundreds, and about 40% of the matches gave up their shares and began again. Now a slow block with open shares lowers it. With a threshold of 20 ms, retries fell to under 1%, but on a busy machine the rate halved, so it is 50 ms.
+- **A review let go one Finish of a chain**, and searched all locks for each that stayed. It now lets the whole chain go.
+
+| the same machine, in turn | before | after |
+| --- | --- | --- |
+| 5,000 offered | 1,254, 1,258, 1,981 | 3,507, 2,400, 2,602 |
+| As fast as answered, once | 2,345 | 4,069 |
+| Three boards, 1,500 offered, with 4,500 scores on the first and on the last | 904, 656, 817 | All served, p99 31 to 45 ms |
+| p99 of those scores, on the pivot and on the other board | Seconds | 11 to 20 ms, and 29 to 39 ms |
+
+**A long backlog still does not clear in time.** All nodes were stopped for 10 s under 1,800 matches a second, once. The run then averaged 1,064 a second on 17.5 cores, and waits stayed long until the load of 28 s had ended and drained, at 47 s. Nothing was lost. The cause was not found. The first suspect is refusals: a match that has queued for a second is shed with all that is behind it, and the benchmark sends those again after 20 ms, at the cost of parsing 52 commands each.
 
 ## What stands in the way
 
