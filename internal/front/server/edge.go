@@ -60,14 +60,17 @@ func (h *handler) relaysAll() bool { return h.relaying != nil && h.relaying.all 
 // mayRelay spares a cluster without hot slots all else in this file.
 func (h *handler) mayRelay() bool { return h.relaying != nil || h.server.hot.Load() != nil }
 
-// pathOf says whether the connection relays the commands to a key, and whether the map wants it to.
+// pathOf says whether the connection relays the commands to a key, and whether it should.
+// An edge that has been dropped sees a transaction through, for the reason that detourFor gives.
 func (h *handler) pathOf(key []byte) (partition clustermap.PartitionID, relays, should bool) {
 	r := h.relaying
 	if all := h.relaysAll(); all || h.conn.Tagged() {
 		return 0, all, all
 	}
 	partition = clustermap.SlotOf(key).Partition(h.server.partitionCount())
-	return partition, r != nil && slices.Contains(r.partitions, partition), h.server.hot.Load().relays(partition)
+	relays = r != nil && slices.Contains(r.partitions, partition)
+	_, hasBegun := h.conn.Session().Transaction.Key()
+	return partition, relays, relays && hasBegun || h.server.hot.Load().relays(partition)
 }
 
 // relays reports whether the command being dispatched is to be relayed. A connection changes its path only while it has nothing under way.
@@ -82,6 +85,12 @@ func (h *handler) relays(key []byte) bool {
 		r.partitions = slices.DeleteFunc(r.partitions, func(other clustermap.PartitionID) bool { return other == partition })
 	}
 	return should
+}
+
+// relaysBlock is relays for EXEC, which has taken the transaction off the connection by now.
+func (h *handler) relaysBlock(key []byte) bool {
+	_, relays, _ := h.pathOf(key)
+	return relays || h.relays(key)
 }
 
 // MustWait is true only at an edge, since the core keeps each partition's order.

@@ -131,7 +131,7 @@ func (h *handler) CheckQueued(op *conn.Call, parsed *command.Command) error {
 func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 	key, hasKey := block.Key()
 	if hasKey {
-		if h.sample(key, block.Writes()); h.mayRelay() && h.relays(key) {
+		if h.sample(key, block.Writes()); h.mayRelay() && h.relaysBlock(key) {
 			h.relay(op).RunBlock(op, block)
 			return
 		}

@@ -181,7 +181,13 @@ func TestEverythingOnAHotSlotWorksAtAnEdge(t *testing.T) {
 		return nil
 	})
 
+	// redis-py would follow a MOVED in the middle of a transaction, and leave its WATCH behind.
+	expect(t, c, "OK", "WATCH", hotKey)
 	cluster.MustRun("hot", hotKey, "--edges", "0")
+	expect(t, c, "5", "ZSCORE", hotKey, "ann")
+	expect(t, c, "OK", "MULTI")
+	expect(t, c, "QUEUED", "ZCARD", hotKey)
+	expect(t, c, "[1]", "EXEC")
 	if cluster.Primary(hotKey) != edge {
 		expect(t, c, "MOVED", "ZCARD", hotKey)
 	}
