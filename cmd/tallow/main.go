@@ -27,6 +27,7 @@ type commandLine struct {
 	Drain            drainCommand            `cmd:"" help:"Move every replica off a node."`
 	Remove           removeCommand           `cmd:"" help:"Drain a node, or replace a dead one's replicas, and forget it."`
 	Copies           copiesCommand           `cmd:"" help:"Change how many replicas each partition has."`
+	Home             homeCommand             `cmd:"" help:"Keep primaries in some zones while they can stay there."`
 	Hot              hotCommand              `cmd:"" help:"Spread a hot key's clients over several nodes."`
 	Rebalance        rebalanceCommand        `cmd:"" help:"Even out the nodes' bytes and load."`
 	Recover          recoverCommand          `cmd:"" help:"Go on without machines that are gone for good, at the risk of losing writes."`

@@ -186,6 +186,7 @@ func clusterFigures(m *clustermap.Map) []figure {
 		{"cluster_nodes_down", down, "Nodes that the controllers do not hear."},
 		{"cluster_partitions_unavailable", unavailable, "Partitions that lack a live primary or backup, or are being restored."},
 		{"cluster_partitions_degraded", degraded, "Partitions with fewer live replicas in sync than the cluster keeps."},
+		{"cluster_primaries_away", int64(m.PrimariesAway()), "Partitions led from outside the zones of tallow home."},
 		{"cluster_partitions_moving", moving, "Partitions being copied or handed over."},
 	}
 }

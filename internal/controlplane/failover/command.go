@@ -107,6 +107,7 @@ type Order struct {
 	Init    *Init        `cbor:",omitempty"`
 	Restore *RestoreStep `cbor:",omitempty"`
 	Hot     *HotOrder    `cbor:",omitempty"`
+	Home    *HomeOrder   `cbor:",omitempty"`
 	// Users replace the map's, if those were last changed at the same version.
 	Users *clustermap.Users `cbor:",omitempty"`
 	// UsersEra, if set, must be the map's era for that, from Level5 on.

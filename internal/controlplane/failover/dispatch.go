@@ -174,7 +174,7 @@ func (d *Director) mayStart(move placement.Move) bool {
 func (d *Director) settleHot() (settled []Retarget) {
 	m, meanOps := d.state.Map, d.meanOps()
 	for id, p := range m.Partitions {
-		if !placement.Hot(d.sizes[id].ops, meanOps) || p.Phase != clustermap.Active {
+		if !placement.Hot(d.sizes[id].ops, meanOps) || p.Phase != clustermap.Active || d.standsInForHome(p.Leader.Node, d.state.Goals[id].Target.Preferred()) {
 			continue
 		}
 		if goal := d.state.Goals[id]; !goal.Pinned && !goal.Prompt && slices.Index(goal.Target, p.Leader.Node) > 0 && goal.Before == nil {
@@ -188,7 +188,8 @@ func (d *Director) settleHot() (settled []Retarget) {
 func (d *Director) goalFor(move placement.Move) Goal {
 	m, target := d.state.Map, move.To
 	leader := m.Node(m.Partitions[move.Partition].Leader.Node)
-	if move.Cause == placement.Repair && !slices.Contains(target, move.From.Preferred()) && slices.Contains(target, leader.ID) {
+	hasHeir := move.Cause == placement.Repair && !slices.Contains(target, move.From.Preferred()) && slices.Contains(target, leader.ID)
+	if hasHeir && !d.standsInForHome(leader.ID, target.Preferred()) {
 		target = target.LedBy(m, leader)
 	}
 	same := target.Preferred() == move.From.Preferred()

@@ -113,9 +113,10 @@ func (p *edgePlan) isMakeshift(edge clustermap.Edge) bool {
 	return isLongLame || edge.Node == p.partition.Primary().Node
 }
 
-// An edge gives way to a node of a lower grade. A limp one slows its own clients, but a busy backup slows every write.
+// An edge gives way to a node of a lower grade. One that is away from home or limp slows its own clients, but a busy backup slows every write.
 const (
 	gradeSound = iota
+	gradeAway
 	gradeLimp
 	gradeBackup
 )
@@ -124,7 +125,7 @@ func (p *edgePlan) grade(node clustermap.NodeID) int {
 	if _, isReplica := p.partition.Replica(node); isReplica {
 		return gradeBackup
 	}
-	return gradeLimp * demerit(p.state.Map.Node(node).Bar.IsLimp())
+	return max(gradeLimp*demerit(p.state.Map.Node(node).Bar.IsLimp()), gradeAway*demerit(p.state.Map.IsAway(node)))
 }
 
 // countUpTo counts the edges that are kept, and of some grade or a lower one.

@@ -41,6 +41,8 @@ func (s *State) purposeOfHandover(p *clustermap.Partition) (purpose string, plan
 		return node.Bar.String(), false
 	case cause == placement.Operator:
 		return "an operator ran `tallow move`", true
+	case s.Map.IsAway(node.ID) && !s.Map.IsAway(s.Goals[p.ID].Target.Preferred()):
+		return "the partition is going to its home zone", true
 	case cause == placement.Repair:
 		return "a lost replica is being replaced", true
 	case cause == placement.Drain:

@@ -3,6 +3,7 @@ package failover
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/broken"
@@ -67,6 +68,7 @@ type steward struct {
 type planBasis struct {
 	Balancing
 	copies                int
+	home                  string // its zones
 	maySpread, mayBalance bool
 	// informed says that the leader has led for long enough to know which partitions are hot.
 	informed bool
@@ -84,7 +86,7 @@ func (d *Director) steer(command *Command) {
 	d.reviewStalls()
 	d.waiting = d.obstacleToBalance()
 	basis := planBasis{
-		Balancing: d.state.Balancing, copies: d.state.Map.Copies(),
+		Balancing: d.state.Balancing, copies: d.state.Map.Copies(), home: strings.Join(d.state.Map.Home, ","),
 		maySpread: d.joinsSettled() && !d.inMassFailure(), mayBalance: d.waiting == "" && !d.state.Balancing.Paused,
 		informed: d.now.Sub(d.since) >= surveyInterval,
 	}
@@ -192,7 +194,7 @@ func (b planBasis) scope(survey placement.Survey) placement.Scope {
 func (d *Director) survey() placement.Survey {
 	m := d.state.Map
 	survey := placement.Survey{Nodes: make([]placement.Node, len(m.Nodes)), Partitions: make([]placement.Partition, len(m.Partitions))}
-	survey.Copies = m.Copies()
+	survey.Copies, survey.Home = m.Copies(), m.Home
 	for i, node := range m.Nodes {
 		survey.Nodes[i] = placement.Node{Node: node, Lost: d.standings[i].givenUp(), Unreachable: d.standings[i].standing == unreachable, CPU: d.nodes[i].cpu}
 		survey.Nodes[i].Missing = len(d.stalled) > 0 && d.missing(node)

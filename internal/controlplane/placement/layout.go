@@ -39,7 +39,8 @@ type layout struct {
 // holder is a node with what it has been given so far.
 type holder struct {
 	Node
-	zone int // a node without one has a number of its own
+	zone int  // a node without one has a number of its own
+	away bool // from home
 	host *host
 	disk *disk
 	// weight is that of its replicas, plus a handicap if it is smaller than the mean.
@@ -115,6 +116,7 @@ func newLayout(s Survey) *layout {
 			l.usable, usable = append(l.usable, h), append(usable, node.Node)
 		}
 	}
+	l.markAway(s.Home)
 	l.fullSpread = FullSpread(usable, l.copies)
 	l.groupMachines()
 	var bytes, weight int64
@@ -152,7 +154,9 @@ func (l *layout) band() int64 { return l.meanWeight / copysetsPerNode }
 
 func (h *holder) usable() bool { return !h.Lost && !h.Missing && Usable(h.Node.Node) }
 
-func (h *holder) mayLead() bool { return h.usable() && h.Bar == clustermap.NoBar }
+func (h *holder) sound() bool { return h.usable() && h.Bar == clustermap.NoBar }
+
+func (h *holder) mayLead() bool { return h.sound() && !h.away }
 
 func (h *holder) largest() (weight int64) {
 	for _, c := range h.copysets {

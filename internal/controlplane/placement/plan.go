@@ -15,6 +15,8 @@ type Survey struct {
 	Partitions []Partition
 	// Copies is how many replicas each partition should have. Zero stands for the least.
 	Copies int
+	// Home has the zones from which partitions should be led, if any.
+	Home []string
 }
 
 // Node is a node as the planner sees it.
@@ -74,7 +76,7 @@ const (
 type Cause uint8
 
 // A plan has the first three causes. Drain also covers a replica that leaves to spread its partition over machines or zones,
-// and a change in the number of copies.
+// a change in the number of copies, and a primary that goes home.
 const (
 	Balance Cause = iota + 1
 	Drain
@@ -115,6 +117,7 @@ func (s Survey) Plan(scope Scope) (moves []Move) {
 		l.gatherRefugees(pairs)
 	}
 	l.findMemory(scope >= Relief)
+	l.leadFromHome(Drain)
 	l.spreadSenders()
 	l.fillDisksTo(balancedFill)
 	if scope >= Relief {
@@ -129,6 +132,7 @@ func (s Survey) Plan(scope Scope) (moves []Move) {
 	case Even:
 		l.even()
 	}
+	l.leadFromHome(Balance) // for the replicas that balancing has moved
 	for _, it := range l.items {
 		if to := it.holders.target(); !slices.Equal(to, it.Target) {
 			moves = append(moves, Move{Partition: it.id, From: it.Target, To: to, Cause: max(it.cause, Balance), Pinned: it.Pinned, Hot: it.hot})

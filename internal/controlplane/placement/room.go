@@ -61,12 +61,15 @@ func (l *layout) roomiestPlace(it *item) group {
 	return t
 }
 
-func (h *holder) suitsHot() bool { return h.mayLead() && h.hotPrimaries == 0 }
+// suitsHot reports whether h may take that place among a hot partition's holders. Only the first must be at home.
+func (h *holder) suitsHot(place int) bool {
+	return h.sound() && h.hotPrimaries == 0 && (place > 0 || !h.away)
+}
 
 // promote gives a place to a later holder that has clearly more room.
 func (t group) promote(place int, room func(*holder) float64) {
 	for other := place + 1; other < len(t); other++ {
-		if h := t[other]; h.suitsHot() && room(h) >= room(t[place])+roomMargin {
+		if h := t[other]; h.suitsHot(place) && room(h) >= room(t[place])+roomMargin {
 			t[place], t[other] = h, t[place]
 		}
 	}
@@ -83,7 +86,7 @@ func (l *layout) replaceMostCrowded(it *item, t group, from int, room func(*hold
 	for _, place := range places {
 		wanted := max(room(t[place]), floor) + roomMargin
 		best := l.bestInPlaceOf(it, t, place, func(h *holder) (float64, bool) {
-			return room(h), room(h) >= wanted && h.host.measured && h.suitsHot() && !it.cramps(h)
+			return room(h), room(h) >= wanted && h.host.measured && h.suitsHot(from) && !it.cramps(h)
 		})
 		if best != nil {
 			t[place] = best

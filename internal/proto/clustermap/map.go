@@ -26,6 +26,8 @@ type Map struct {
 	Users       Users    `cbor:",omitzero"`
 	// Hot has the hot slots, in order. There are none below Level6.
 	Hot []*HotSlot `cbor:",omitempty"`
+	// Home has the zones in which primaries stay while they can, in order. There are none below Level6.
+	Home []string `cbor:",omitempty"`
 	// Nodes holds node n at index n-1. Removed nodes keep their place.
 	Nodes []*Node
 	// Partitions is empty until the cluster is initialised.

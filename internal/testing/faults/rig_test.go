@@ -34,6 +34,8 @@ type rig struct {
 	hashTag string
 	// tls is set if every port is encrypted.
 	tls *tls.Config
+	// zones, if set, has each node's.
+	zones []string
 }
 
 func startRig(t *testing.T, options testcluster.Options, changes ...func(*rig)) *rig {
@@ -48,6 +50,9 @@ func startRig(t *testing.T, options testcluster.Options, changes ...func(*rig)) 
 	r.Cluster = testcluster.New(t, options)
 	for _, p := range slices.Concat(r.Controllers, r.Nodes) {
 		p.Env = append(p.Env, inject.Variable+"="+faultsPath(p))
+	}
+	for i, zone := range r.zones {
+		r.Nodes[i].Env = append(r.Nodes[i].Env, "TALLOW_ZONE="+zone)
 	}
 	for _, seat := range r.Controllers {
 		seat.Start()

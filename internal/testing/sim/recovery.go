@@ -17,8 +17,10 @@ const (
 )
 
 // await passes time until missing, which says what is still wrong, returns nothing.
-func (w *world) await(missing func() string) {
-	deadline := w.now + patience
+func (w *world) await(missing func() string) { w.awaitFor(patience, missing) }
+
+func (w *world) awaitFor(longest time.Duration, missing func() string) {
+	deadline := w.now + longest
 	for what := missing(); what != ""; what = missing() {
 		if w.now > deadline {
 			w.fail(noProgress, "%s", what)
@@ -51,6 +53,7 @@ func (w *world) requireRecovery() {
 		w.await(w.unsettled)
 	}
 	w.await(w.wrongAboutTime)
+	w.requireHomecoming()
 	w.requireService()
 	w.await(func() string { return firstOf(w.unsettled, w.diverged, w.unanswered, w.untrimmable, w.lacksEdges) })
 	switch {

@@ -90,6 +90,9 @@ func newWorld(seed uint64, coverage Coverage, trace io.Writer) *world {
 	w.random = rand.New(rand.NewPCG(seed, mix(seed, 1)))
 	w.plan = drawPlan(w.random)
 	w.maps = &mapHistory{world: w, digests: map[clustermap.Stamp]uint64{}, latest: &clustermap.Map{}}
+	if seed >= FirstHomeSeed {
+		w.plan.allowHome()
+	}
 	if seed >= FirstEdgeSeed {
 		w.plan.allowEdges()
 		return w

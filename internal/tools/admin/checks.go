@@ -25,6 +25,7 @@ var checks = []func(*Cluster, *control.Findings){
 	checkMachines,
 	checkHardwareIDs,
 	checkZones,
+	checkHome,
 	checkRepairs,
 	checkBackupLinks,
 	checkBars,

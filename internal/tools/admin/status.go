@@ -31,6 +31,7 @@ type Status struct {
 	Moving      int                     `json:"moving"`
 	Margin
 	ZoneStatus
+	HomeStatus
 	// Backlog is what repair, draining and balancing have yet to do, and Waiting what they hold back.
 	Backlog Backlog `json:"backlog"`
 	Waiting string  `json:"waiting,omitempty"`
@@ -101,6 +102,7 @@ func (c *Cluster) Status() *Status {
 	s := &Status{
 		Findings: c.findings(), Trouble: c.View.Halted, MapVersion: c.Version, Level: c.levelInForce(),
 		Controllers: c.Seats, Partitions: len(c.Partitions), Margin: c.margin(), ZoneStatus: c.zoneStatus(), Archives: c.archives(), HotSlots: c.HotSlots(),
+		HomeStatus: HomeStatus{Home: c.Home, PrimariesAway: c.PrimariesAway()},
 	}
 	if len(c.Partitions) == 0 {
 		s.Trouble = cmp.Or(s.Trouble, ErrNotCreated.Error())

@@ -32,6 +32,9 @@ func (s *Status) WriteText(out io.Writer, everything bool) error {
 		fmt.Fprintf(w, "copies:      %s\n", s.MarginSummary())
 		fmt.Fprintf(w, "zones:       %s\n", s.zoneSummary())
 	}
+	if len(s.Home) > 0 {
+		fmt.Fprintf(w, "home:        %s\n", s.HomeSummary())
+	}
 	for _, archive := range s.Archives {
 		fmt.Fprintf(w, "archive:     %s\n", archiveSummary(archive))
 	}
