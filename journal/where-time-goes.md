@@ -52,3 +52,7 @@ Machines were neither computing nor on disk, so the coordination must change. In
 2. Make a refusal cost fewer packets than an answer, and bound retries.
 3. Don't wait for the slowest backup, since one machine in ten is starved.
 4. Load a board from many machines. That is only the benchmark's set-up, but it is the longest phase.
+
+## The world event on small machines
+
+**The question.** Do 24 edges of 2 cores carry the event to a primary of 4, and where does an update wait then? One machine has too few cores to run 24 copies, and no limit on packets of its own.
