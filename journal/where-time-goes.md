@@ -56,3 +56,59 @@ Machines were neither computing nor on disk, so the coordination must change. In
 ## The world event on small machines
 
 **The question.** Do 24 edges of 2 cores carry the event to a primary of 4, and where does an update wait then? One machine has too few cores to run 24 copies, and no limit on packets of its own.
+
+The board had 40 million members, and four nodes of 4 cores could hold it. 24 generators of 2 cores ran 3,000 stock cluster clients (`--target tallow-plain`). The rest of the game did not run.
+Machines were at least 2 ms apart. The hosts withheld 0.1 to 0.2 core from the median edge and up to 1.3 from a backup, so an echo had a p99 of 55 ms. Every row is one run of 10 s.
+
+### A first try, at e127d33e
+
+- **Filling 24 edges took 10 minutes,** with every machine idle. A fill waited for a round trip for each page, and only three edges were sources.
+- **The event collapsed at 200,000 a second.** A read behind its connection's unanswered write was relayed, and went through the primary's log. Slower writes thus made more such reads: 0.9 for each update at that rate, and 1.45 at 400,000.
+- Without edges, the finale alone overloaded a primary whose host withheld half of its cores.
+
+Neither of the first two shows without real round trips. Our script ended these runs early, so they have no waits worth quoting, and were not verified.
+
+### At fffeecf5, with both mended
+
+An update's limit is three round trips and a sync, or 6.1 ms. A read's is four, since most edges pull through another: 8 ms. With the echo's 5.2 ms for the first trip, they are 9.3 and 11.2 at the full rate.
+
+| operations a second | update: half, 90%, 99%, last | rank: half, 99% | refused |
+| --- | --- | --- | --- |
+| `ECHO`, 400,000 | 5.2, 20, 56, 148 | | |
+| The finale, 30,000 | **8.6**, 31, 64, 141 | 22, 66 | None |
+| The event, 100,000 | 15, 39, 67, 136 | 25, 68 | None |
+| 200,000 | **25**, 56, 125, 639 | 29, 115 | None |
+| The same for 60 s, with a killed edge, a killed primary and a move | 38, 154, 889, 3,500 | 39, 1,240 | 1.4% |
+| 400,000 | **324**, 856, 2,200, 5,700 | 317, 3,850 | A third of the reads, and half of the updates |
+
+No answer was wrong, and the whole board matched 5.2 million acknowledged writes. **Half of the event is carried, and the whole is not.** Past the limit it served 255,000 a second.
+
+| a phase, s | limit | half | 90% | last | why the last was last |
+| --- | --- | --- | --- | --- | --- |
+| Filling 24 edges | 11, for 0.85 GB over one link of 80 MB/s | 56 | 75 | 91 | Waiting for others: an edge is a source only once it is full |
+| Moving the board, under load | 11, likewise | | | 33 | Not traced |
+
+| cores, at 200,000 | computing | kernel, with the tunnel | disk | withheld | idle | packets a second |
+| --- | --- | --- | --- | --- | --- | --- |
+| The primary, of 4 | 0.7 | 1.15 | 0.04 | 0.06 | 2.0 | 17,000 |
+| The median edge, of 2 | 0.3 | 0.7 | 0 | 0.14 | 0.9 | 14,000 |
+| The same edge at 400,000 | 0.35 | 0.85 | 0 | 0.13 | 0.6 | 18,000 |
+
+Edges have cured the primary's packets. These are its stages and one edge's, in ms, from `INFO stages`:
+
+| at 200,000 | typical | slowest 1% |
+| --- | --- | --- |
+| An update at the edge, **behind its connection's earlier reads** | **10.5** | **54.5** |
+| From the edge to the primary and back | 7.6 | 10.6 |
+| Within that, at the primary | 3.7, of which 0.6 is its disk and 2.2 a backup | 14.6 |
+| A read at the edge, **for its pull** | **19.3** | |
+| The read itself, with the changes before it | 1.9 | |
+
+### What stands in the way
+
+1. **Reads wait for pulls, and updates wait for reads.** A pull takes 3.6 ms at the primary, and 19 at an edge two levels down. Each level keeps one pull in flight, so a read waits for the rest of one and the whole of the next, at each level.
+   Several in flight would bring that near three round trips. An update need not wait for it at all, if the copy can answer the earlier read from before that update ([the design](gateway-copies.md)). This is the largest stage even in the plain finale's slowest 1%: 51 ms of 57.
+2. **An edge is full at about 11,000 requests a second,** with 0.6 of its two cores idle. At 400,000, requests lay for 122 ms in its sockets, and replies waited for 50. We infer that its one event loop is the limit, and refusals then add 9.7 million resends.
+3. A killed edge's 125 clients overloaded others for the next 17 s, in which the primary was killed too.
+
+Tallow's own work at the primary is not the limit: it was half idle at every rate.
