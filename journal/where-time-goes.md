@@ -79,7 +79,7 @@ An update's limit is three round trips and a sync, or 6.1 ms. A read's is four, 
 | The event, 100,000 | 15, 39, 67, 136 | 25, 68 | None |
 | 200,000 | **25**, 56, 125, 639 | 29, 115 | None |
 | The same for 60 s, with a killed edge, a killed primary and a move | 38, 154, 889, 3,500 | 39, 1,240 | 1.4% |
-| 400,000 | **324**, 856, 2,200, 5,700 | 317, 3,850 | A third of the reads, and half of the updates |
+| 400,000 | **324**, 856, 2,200, 5,700 | 317, 3,850 | Two fifths of the reads, and half of the updates |
 
 No answer was wrong, and the whole board matched 5.2 million acknowledged writes. **Half of the event is carried, and the whole is not.** Past the limit it served 255,000 a second.
 
@@ -109,6 +109,6 @@ Edges have cured the primary's packets. These are its stages and one edge's, in 
 1. **Reads wait for pulls, and updates wait for reads.** A pull takes 3.6 ms at the primary, and 19 at an edge two levels down. Each level keeps one pull in flight, so a read waits for the rest of one and the whole of the next, at each level.
    Several in flight would bring that near three round trips. An update need not wait for it at all, if the copy can answer the earlier read from before that update ([the design](gateway-copies.md)). This is the largest stage even in the plain finale's slowest 1%: 51 ms of 57.
 2. **An edge is full at about 11,000 requests a second,** with 0.6 of its two cores idle. At 400,000, requests lay for 122 ms in its sockets, and replies waited for 50. We infer that its one event loop is the limit, and refusals then add 9.7 million resends.
-3. A killed edge's 125 clients overloaded others for the next 17 s, in which the primary was killed too.
+3. Waits were long, and some requests refused, for 17 s after an edge was killed, in which the primary was killed too. That is not traced.
 
 Tallow's own work at the primary is not the limit: it was half idle at every rate.
