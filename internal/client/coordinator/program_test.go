@@ -23,6 +23,7 @@ func (*queueHost) Now() time.Time                          { return time.UnixMil
 func (*queueHost) NewID(clustermap.Slot) []byte            { return []byte("1799145600000-attempt") }
 func (*queueHost) Era(clustermap.Slot) int64               { return 0 }
 func (*queueHost) WhenServing(_ []byte, ready func(error)) { ready(nil) }
+func (*queueHost) Forget(_, _ []byte)                      {}
 func (h *queueHost) Send(m *Message)                       { h.sent = append(h.sent, m) }
 func (h *queueHost) Answer(result Result)                  { h.result = result }
 

@@ -94,6 +94,8 @@ type operation struct {
 	peeksFor *operation
 	// runs are its places in the serial history.
 	runs []*run
+	// given has the replies of those that a client has seen.
+	given [][]byte
 }
 
 // A guard is a watch or an IFVERSION.

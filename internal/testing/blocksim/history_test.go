@@ -203,6 +203,7 @@ func (h *history) checkReply(op *operation, reply []byte, wasSettled bool) {
 	switch message := resp.ErrorMessage(reply); {
 	case given >= 0:
 		op.runs[given].isKnown = op.runs[given].isKnown || op.writes()
+		op.given = append(op.given, reply)
 	case op.isStoppedByWatch(reply) && mayRunAgain && slices.ContainsFunc(op.guards, mayHaveChanged):
 	case strings.HasPrefix(message, "IDREUSED") && op.twin != nil:
 	case strings.HasPrefix(message, "IDEXPIRED") && h.now-op.began > idRetention-time.Second:

@@ -67,6 +67,20 @@ func (h *history) place(r *request, next *run) {
 	for _, again := range h.runs {
 		h.perform(again)
 	}
+	for _, later := range h.runs[before:] {
+		if later.op != nil {
+			h.checkGiven(later.op, next)
+		}
+	}
+}
+
+// checkGiven follows a call that has gone before an operation. One that only reads may have several runs, and any of them may account for a reply.
+func (h *history) checkGiven(op *operation, passer *run) {
+	for _, reply := range op.given {
+		if !slices.ContainsFunc(op.runs, func(r *run) bool { return bytes.Equal(r.reply, reply) }) {
+			h.fail("not serializable", "%v has had the reply %v, which %v changes by going before it", op, valueOf(reply), passer.op)
+		}
+	}
 }
 
 func (h *history) perform(r *run) {
