@@ -28,7 +28,7 @@ All but the last were judged by reasoning, or by a model with free CPU.
 | The predecessor is found in the commit records, and not stored | Only the replica that answers pays for the search, and a forgotten record needs no repair |
 | A share's replies are stored in the record that remembers its attempt | One record for each share, as before. It is dated by the attempt, so under a request ID dated ahead, a retry in that much of its last minute gets `IDEXPIRED` |
 | The pivot stores a receipt that reads as `UNKNOWN` | That is true for a coordinator of 0.4.0, and needs no new kind of record |
-| A Prepare is still tried against the limits | A list of commands that can't meet a limit would have been short: even `LTRIM` can |
+| A Prepare is still tried against the limits | A list of commands that can't meet a limit would have been short: even `LTRIM` can. But the trial misses what earlier shares will do, so commands that build from stored data [vote](bugs/unbounded-open-share.md) |
 | The log says which shares a call has waited for | So the engine enforces G4, and the gate still only saves work |
 | A call passes only shares that have all its keys | Then its keys act as one. Otherwise later calls would have to queue behind it on keys that no block holds |
 | A partition's time moves on to a block's | Waiting for the slower clock would have cost the skew at every step |

@@ -58,3 +58,17 @@ A second reading of the tests that changed with [the log's ring](one-write.md), 
 | The test of a successor's withdrawals, and `cluster_test.go` | Only their set-up has changed |
 
 The code passed all of these as it was.
+
+## Blocks across slots
+
+These changed with [open shares](open-shares.md), after ec9da4a4. Package `locktest` did not change.
+
+| test | verdict |
+| --- | --- |
+| U20's expected failure | Weaker: it was deleted, and the bug is still open for shares that vote. Restored as `TestOpenBugBlockThatVotesBesideAHotBoardFindsNoInstant` |
+| `TestHotPivotCommitsWithAnyNumberOfUndeclaredKeys`, `TestHotPivotThatOnlyReadsKeepsItsTrialsReplies` | Holds and trials are gone, but these blocks must still commit amid expiry. `TestBlockBesideAHotBoardCommitsAmidExpiry` restores that |
+| The serial history of `blocksim` | Weaker: a call that went before a block which only reads could change a reply that its client already had. `checkGiven` restores that. The rest is as strict, with eleven more broken rules and a check for late decisions |
+| `TestHotPivot` in `blocksim` | Weaker, as the product is: a block with a command across slots may now get `TRYAGAIN` with no fault, however often. That is [U20](bugs/U20.md), and is not restored. Other blocks must still commit |
+| L34's expected failure | Stricter: it is now an assertion |
+| The engine's tests of holds and trials | As strict. They run at level 5, the last that has those |
+| `across_test.go` | As strict. Three refusals are followed by a pause, since they now hold back later writes, and a new case checks that |

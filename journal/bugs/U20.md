@@ -32,4 +32,4 @@ A Decide that needs an undeclared key now names it, and the next attempt holds t
 
 **Tests.** `TestVoteHeedsOnlyTheFieldsThatItUses`, `TestPivotUsesItsHeldKeysAsOfTheBlocksTime`, `TestHoldRevivesNoKeyThatItLacks` and `TestPivotNamesAnUndeclaredKeyThatMayHaveChangedSinceItsHold` in `internal/exec/engine`, and `TestHotPivot` in `internal/testing/blocksim`.
 
-**Open.** A block whose shares must vote, for a guard, `STRICT`, a script, a pop or a command across slots outside the pivot, gets `TRYAGAIN` beside a hot board if something that it depends on expires within each attempt. So does any such block until the cluster reaches level 6. Holds and trials committed most of these, but showed their scores late ([L34](L34.md)). It needs bad luck in each of eight attempts, so `TestHotPivot` only counts it.
+**Open.** A block whose shares must vote, for a guard, `STRICT`, a script, a pop or a command across slots outside the pivot, gets `TRYAGAIN` beside a hot board if something that it depends on expires within each attempt. So does any such block until the cluster reaches level 6. Holds and trials committed most of these, but showed their scores late ([L34](L34.md)). It needs bad luck in each of eight attempts, so `TestHotPivot` only counts it. `TestOpenBugBlockThatVotesBesideAHotBoardFindsNoInstant` shows it every time.

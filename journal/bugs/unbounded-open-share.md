@@ -1,14 +1,15 @@
 # An open share built without a limit, and stopped its partition
 
 **How it showed.** One match added to an absent set while another, on the same board, had `SRANDMEMBER` of it with a count of minus 4e18. All three replicas panicked at the second one's Finish, and the partition stayed down.
-With `SETRANGE` in the first and `LCS` in the second, the Finish filled a table of 225 million cells, which is refused anywhere else. Each took one or two tries on real processes. No release had it.
+With `SETRANGE` in the first and `LCS` in the second, the Finish filled a table of 225 million cells, which is refused anywhere else. With `DEL` of twelve sets in the first and a far `SETRANGE` of each in the second, it padded 396 MB. Each took one or two tries on real processes. No release had it.
 
-**Cause.** Nothing can refuse the Finish of an [open share](../open-shares.md), so only its trial meets the limits. The trial runs before the shares that are ahead of it, and found the keys absent.
+**Cause.** Nothing can refuse the Finish of an [open share](../open-shares.md), so only its trial meets the limits. The trial runs before the shares that are ahead of it, and found the keys absent, or of another type.
 
 **Fix.** The flag `Builds` marks the commands that make something in memory which neither their arguments nor their reply bound: random picks, unions and their kind, `LCS`, `BITOP`, geo searches and `HEXPIRIES`. Their shares vote, and so run on the data that they were tried on.
+Matches do set bits, so a share may still be open with up to four commands that have the flag `Pads`.
 Keeping the limits for the reads of an open share would leave out the writes, and fail more commands in blocks that have committed.
 
 **Test.** `TestShareThatBuildsFromStoredDataVotes`.
 
-**Still open.** This is from reading the code. A share can still pass the limits by its number of commands, if an earlier share changes what its trial met. Each `LPOS`, `BITCOUNT` or `LTRIM` walks at most its value, and each `SETRANGE`, `SETBIT` or `BITFIELD` pads at most 32 MiB.
-They stay open because matches use them on shared keys. A limit on how many of them one open share may have would close it.
+**Still open.** A share can pass the limit on visits by its number of commands, if an earlier share changes what its trial met. Each `LPOS`, `BITCOUNT` or `LTRIM` walks at most its value, which takes time and builds nothing. This is from reading the code.
+Reads could keep that limit and fail alone, as they do for the size of their reply.

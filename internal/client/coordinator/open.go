@@ -34,7 +34,7 @@ type collection struct {
 
 // canOpen reports whether all the transaction's shares but the pivot's may be open.
 func (t *Transaction) canOpen() bool {
-	if t.isProgram || t.convoy != nil || t.votes || t.mistimed > 0 {
+	if t.isProgram || t.convoy != nil || t.votes || t.mistimed > 0 || !twophase.PadsLittle(t.Commands, clustermap.SlotOf(t.pivotKey)) {
 		return false
 	}
 	for i := range t.Commands {

@@ -3,10 +3,10 @@ package coordinator
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
-	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -79,9 +79,16 @@ func TestShareThatBuildsFromStoredDataVotes(t *testing.T) {
 		"SRANDMEMBER a -4000000000000000000": false, "HRANDFIELD a -1000000000": false, "ZRANDMEMBER a -1000000000": false,
 		"LCS {p}a {p}b": false, "BITOP OR {p}a {p}b": false, "SUNION {p}a {p}b": false, "ZINTER 2 {p}a {p}b": false,
 		"SUNIONSTORE {p}a {p}b": false, "GEOSEARCHSTORE {p}a {p}b FROMLONLAT 0 0 BYRADIUS 1 km": false, "HEXPIRIES a": false,
+		"SETBIT a 1 1; SETBIT b 1 1; SETBIT c 1 1; SETBIT d 1 1; SETBIT e 1 1":                           true,
+		"SETBIT {p}a 1 1; SETBIT {p}b 1 1; SETRANGE {p}c 1 x; BITFIELD {p}d SET u8 0 1":                  true,
+		"SETBIT {p}a 1 1; SETBIT {p}b 1 1; SETRANGE {p}c 1 x; BITFIELD {p}d SET u8 0 1; SETBIT {p}e 1 1": false,
 	} {
+		var request Request
+		for text := range strings.SplitSeq("ZINCRBY board 1 m;"+line, ";") {
+			request.Commands = append(request.Commands, *parse(bytes.Fields([]byte(text))))
+		}
 		host := new(stillHost)
-		New(host, Request{Commands: []command.Command{*parse(bytes.Fields([]byte("ZINCRBY board 1 m"))), *parse(bytes.Fields([]byte(line)))}}).Start()
+		New(host, request).Start()
 		if got := host.sent[0].share.attempt.isOpen; got != isOpen {
 			t.Errorf("%s: its share is open: %t", line, got)
 		}

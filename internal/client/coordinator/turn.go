@@ -44,7 +44,7 @@ func FitsPipeline(c *command.Call) bool {
 			return false
 		}
 	}
-	return (&Transaction{Request: Request{Commands: c.Commands}, pivotKey: c.Commands[0].Key}).pivotsOnBoard()
+	return (&Transaction{Request: Request{Commands: c.Commands}, pivotKey: c.Commands[0].Key}).Opens()
 }
 
 // waitsForTurn reports whether the attempt must, and then has it go on later.

@@ -127,6 +127,8 @@ const (
 	// Builds marks a command that may make something in memory from stored data, which neither its arguments nor its reply bound.
 	// One that StreamsResult does too.
 	Builds
+	// Pads marks a write that fills a string with zeros up to an offset, so that a few bytes may make MaxValueBytes.
+	Pads
 
 	grow  = Write | MayGrow
 	store = grow | StreamsResult | ReplacesFirstKey

@@ -37,7 +37,7 @@ var stringFamily = family{
 			"key start end", "O(M)", "Returns part of a string."},
 		{56, "substr", level0, 4, Read, oneKey, FoundElements, LoadBytes, NoMerge,
 			"key start end", "O(M)", "Old name for GETRANGE."},
-		{57, "setrange", level0, 4, grow, oneKey, NoElements, LoadPatch, NoMerge,
+		{57, "setrange", level0, 4, grow | Pads, oneKey, NoElements, LoadPatch, NoMerge,
 			"key offset value", "O(M)", "Overwrites part of a string."},
 		{58, "incr", level0, 2, grow, oneKey, NoElements, LoadValue, NoMerge,
 			"key", "O(1)", "Adds one to an integer."},

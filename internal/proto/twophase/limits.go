@@ -67,7 +67,7 @@ func (s *Step) isSound(share *command.Call) bool {
 		mayOpen := func() bool {
 			return !slices.ContainsFunc(share.Commands, func(cmd command.Command) bool { return !MayOpen(&cmd) })
 		}
-		return !s.IsOpen || s.Round == 0 && len(share.Watches) == 0 && mayOpen()
+		return !s.IsOpen || s.Round == 0 && len(share.Watches) == 0 && mayOpen() && PadsLittle(share.Commands, s.Pivot)
 	case Peek:
 		return s.ID == nil && !slices.ContainsFunc(share.Commands, func(cmd command.Command) bool { return !MayPeek(&cmd) })
 	case Decide:

@@ -25,6 +25,24 @@ func MayOpen(cmd *command.Command) bool {
 		!cmd.Spec.Is(command.RunsScript|command.FollowsPatterns|command.Blocks|command.ChangesShelf|command.FeedsCopies|command.Builds)
 }
 
+// mostPaddings keeps what an open share may pad to 128 MiB.
+const mostPaddings = 4
+
+// PadsLittle reports whether each slot but the pivot has few enough commands that pad for its share to be open.
+// A trial pads nothing in a key that is long or of another type, and an earlier share may then delete that.
+func PadsLittle(commands []command.Command, pivot clustermap.Slot) bool {
+	counts := map[clustermap.Slot]int{}
+	for i := range commands {
+		if cmd := &commands[i]; cmd.Spec.Is(command.Pads) {
+			slot := clustermap.SlotOf(cmd.Key)
+			if counts[slot]++; slot != pivot && counts[slot] > mostPaddings {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // A group names those who may hold a key together: the open shares of one pivot (G1).
 type group int32
 
