@@ -32,21 +32,13 @@ var errHungDisk = errors.New("a read or sync of the disk has hung")
 
 // diskIsHung reports whether the node should be replaced as primary. Any goroutine may call it.
 func (n *Node) diskIsHung() bool {
-	return n.folder.watch.Hung(time.Now()) || isStalled(n.logStats())
-}
-
-// logStats does not count a write as under way merely because the core has been too busy to see its end.
-func (n *Node) logStats() wal.Stats {
-	n.disk.Reap()
-	return n.log.Stats()
+	return n.folder.watch.Hung(time.Now()) || isStalled(n.log.Stats())
 }
 
 // openDisk opens the log and the store, and replaces what proves to be damaged.
 func (n *Node) openDisk(ctx context.Context) error {
 	n.disk.Delay = n.config.SimulatedLogDelay
-	if err := n.disk.UseKernel(n.loop); err != nil {
-		n.logger.Info("committing through threads, which is slower", "error", err)
-	}
+	n.disk.KeepWriters()
 	if err := n.openOrMend(ctx, n.openLog, n.replaceLog); err != nil {
 		return err
 	}

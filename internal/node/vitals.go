@@ -48,7 +48,7 @@ func (m *syncMeter) take() (mean time.Duration) {
 // observeSync runs on any goroutine.
 func (n *Node) observeSync(took time.Duration) {
 	n.syncTimes.Observe(took.Seconds())
-	n.meters.syncs.observe(max(took-n.loop.Inattention(), 0)) // a busy core is no slow disk
+	n.meters.syncs.observe(took)
 }
 
 // observeTurn takes the length of a turn that had a tick. It runs on the core.
@@ -73,7 +73,7 @@ func (n *Node) examineSelf(ctx context.Context) {
 }
 
 func (n *Node) sample(cpu cpuwait.Reading) vitals.Sample {
-	m, log := &n.meters, n.logStats()
+	m, log := &n.meters, n.log.Stats()
 	sample := vitals.Sample{
 		Length: cpu.Length, Frozen: cpu.Frozen, Ran: cpu.Ran, Queued: cpu.Queued,
 		Used: cpu.Used, Unused: time.Duration(n.cores)*cpu.Length - cpu.Used,

@@ -1,10 +1,10 @@
 // Package diskqueue makes synced writes for a goroutine that must not wait for them.
 //
-// On Linux that goroutine hands a write to the kernel itself, by asynchronous I/O, and finds its end among the other
-// events of its loop. So no thread is woken on the way there or back. Containers often forbid io_uring, and allow this.
+// Each write in flight has a goroutine of its own, which sleeps in the kernel between writes while they come close
+// together. So one thread is woken on the way there, and one on the way back.
 //
-// The kernel takes a write only if it need not wait to start it: the file bypasses the page cache, and its blocks are
-// already placed. Any other write is made by a goroutine, as all are where there is no such kernel.
+// Linux's asynchronous I/O would spare the first of those. But the kernel takes tens of milliseconds to end it in
+// a process that has died, and closes the sockets only afterwards, which delays a failover (journal/one-write.md).
 package diskqueue
 
 import (
@@ -12,7 +12,10 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"lanternfall.example/tallow/internal/sys/wait"
 )
 
 // Depth is the most writes that may be in flight.
@@ -36,41 +39,71 @@ type Write struct {
 	Done func(error)
 }
 
-// A Queue is safe on any goroutine. Its zero value is ready, and makes every write on a goroutine.
+// A Queue is safe on any goroutine. Its zero value is ready, and starts a goroutine for each write.
 type Queue struct {
 	// Delay, if set before the first call, simulates a slower disk for benchmarks. Each write then
 	// takes at least a random time, which is log-normal with this median and a p99 of twice as much.
 	Delay time.Duration
 
-	kernel *kernel
+	writers []writer
 	// The kernel reports a failure in the page cache to only one sync, whoever's write it was. So syncs take turns, and share it.
 	syncing sync.Mutex
 	failure error
 }
 
-// Submit starts a write. It can block, as on a frozen file system, though it never waits for the disk to write.
-func (q *Queue) Submit(w *Write) {
-	if q.kernel == nil || !w.Direct || !q.kernel.submit(w) {
-		go q.writeHere(w)
+type writer struct {
+	write atomic.Pointer[Write] // nil while it is idle
+	bell  *wait.Bell
+}
+
+// KeepWriters starts goroutines that wait for writes, and so begin them sooner than new ones would.
+// It must come before the first write. They last as long as the process.
+func (q *Queue) KeepWriters() {
+	q.writers = make([]writer, Depth)
+	for i := range q.writers {
+		q.writers[i].bell = wait.NewBell()
+		go q.serve(&q.writers[i])
 	}
 }
 
-// Reap calls Done for the kernel's writes that have ended. The loop does that by itself between its turns.
-// So this is for whoever must tell a disk that hangs from a turn that is long.
-func (q *Queue) Reap() {
-	if q.kernel != nil {
-		q.kernel.reap()
-	}
-}
-
-func (q *Queue) writeHere(w *Write) {
-	w.Done(q.Do(w.File, func() error {
-		count, err := w.File.WriteAt(w.Data, w.Offset)
-		if err == nil && count < len(w.Data) {
-			return io.ErrShortWrite
+func (q *Queue) serve(r *writer) {
+	for {
+		r.bell.Wait()
+		if w := r.write.Load(); w != nil {
+			err := q.perform(w)
+			r.write.Store(nil) // first, since Done may bring on the next
+			w.Done(err)
 		}
-		return err
-	}))
+	}
+}
+
+// Submit starts a write, and never blocks.
+func (q *Queue) Submit(w *Write) {
+	for i := range q.writers {
+		if r := &q.writers[i]; r.write.CompareAndSwap(nil, w) {
+			r.bell.Ring()
+			return
+		}
+	}
+	go func() { w.Done(q.perform(w)) }()
+}
+
+func (q *Queue) perform(w *Write) error {
+	if w.Direct {
+		return q.writeThrough(w)
+	}
+	return q.writeAndSync(w)
+}
+
+func (q *Queue) writeAndSync(w *Write) error {
+	return q.Do(w.File, func() error { return w.errorOf(w.File.WriteAt(w.Data, w.Offset)) })
+}
+
+func (w *Write) errorOf(count int, err error) error {
+	if err == nil && count < len(w.Data) {
+		return io.ErrShortWrite
+	}
+	return err
 }
 
 // Do calls write and then syncs the file, for a caller that can wait. Once a sync has failed, all do.
