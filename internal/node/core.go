@@ -19,11 +19,10 @@ import (
 // core is the Host and the engine. One goroutine, the loop, owns them, so they need no lock
 // and their data stays in one processor's cache. Other goroutines leave events in the inbox.
 type core struct {
-	host     *serve.Host // nil until the node is registered
-	started  time.Time
-	busy     time.Duration // in turns
-	output   output
-	reporter reporter
+	host    *serve.Host // nil until the node is registered
+	started time.Time
+	busy    time.Duration // in turns
+	output  output
 	// full says which partitions want no more requests. Any goroutine may read it.
 	full  [clustermap.SlotCount]atomic.Bool
 	inbox inbox
@@ -163,7 +162,7 @@ func (n *Node) deliver() {
 	calls.Finish(out.finished)
 	for _, report := range out.reports {
 		report.Passwords, report.Edges = n.config.otherPasswordDigests(), *n.edge.reports.Load()
-		n.reporter.send(n.session, report)
+		n.session.Report(*report)
 	}
 	for _, then := range out.last {
 		then()

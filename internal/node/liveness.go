@@ -3,12 +3,9 @@ package node
 import (
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"lanternfall.example/tallow/internal/controlplane/controller"
-	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/repl/replica"
 )
 
@@ -26,8 +23,7 @@ const (
 )
 
 // heartbeatTimer sends heartbeats while a long command keeps the Host from ticking. They say
-// whether the disk is hung, since that may be what holds the core: starting a write blocks on a
-// frozen file system. They then go on without limit, and the controllers are told too.
+// whether the disk is hung, since that may be what holds the core.
 type heartbeatTimer struct {
 	timer    *time.Timer
 	interval time.Duration
@@ -38,17 +34,14 @@ func (n *Node) newHeartbeatTimer(diskIsHung func() bool) *heartbeatTimer {
 	// The last heartbeat can be older than the last tick, so a longer wait would use up most of Silence.
 	s := &heartbeatTimer{interval: max(n.config.Tuning.Heartbeat, 2*n.config.Tuning.Tick)}
 	s.timer = time.AfterFunc(time.Hour, func() {
-		hung := diskIsHung()
-		if hung {
-			n.reporter.repeatAsHung(n.session)
-		} else if time.Duration(s.beats.Add(1))*s.interval > maxBusy {
+		links := n.allLinks.Load()
+		if links == nil || time.Duration(s.beats.Add(1))*s.interval > maxBusy {
 			return
 		}
-		if links := n.allLinks.Load(); links != nil {
-			for _, l := range *links {
-				l.add(replica.SignOfLife(l.member.Incarnation, hung))
-				go l.flush() // even if the long turn has claimed the link, and perhaps left it a huge frame
-			}
+		hung := diskIsHung()
+		for _, l := range *links {
+			l.add(replica.SignOfLife(l.member.Incarnation, hung))
+			go l.flush() // even if the long turn has claimed the link, and perhaps left it a huge frame
 		}
 		s.timer.Reset(s.interval)
 	})
@@ -62,33 +55,6 @@ func (s *heartbeatTimer) postpone() {
 }
 
 func (s *heartbeatTimer) stop() { s.timer.Stop() }
-
-// reporter keeps the core's last report, so that the heartbeat timer can speak in its stead.
-type reporter struct {
-	mutex  sync.Mutex
-	last   *control.Report
-	sentAt time.Time
-}
-
-func (r *reporter) send(session *controller.Session, report *control.Report) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.last, r.sentAt = report, time.Now()
-	session.Report(*report)
-}
-
-// repeatAsHung sends the node's state again when a report is due, without the news that went with it.
-func (r *reporter) repeatAsHung(session *controller.Session) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.last == nil || time.Since(r.sentAt) < control.HeartbeatInterval/2 {
-		return
-	}
-	report := *r.last
-	report.DiskHung, report.Answers, report.SetChanges, report.Resignations, report.Usage = true, nil, nil, nil, nil
-	r.sentAt = time.Now()
-	session.Report(report)
-}
 
 func (n *Node) publishLinks() {
 	links := slices.Collect(maps.Values(n.links))

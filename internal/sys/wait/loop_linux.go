@@ -24,10 +24,6 @@ type Loop struct {
 	inUse, subloopCount atomic.Int32
 	socketsSpin         atomic.Bool
 
-	// passBegan counts from startedAt, and is zero between passes.
-	startedAt           time.Time
-	passBegan, lastPass atomic.Int64
-
 	watched   sync.Map // of func(), by descriptor
 	scheduler *cores.Scheduler
 	sender    *sender
@@ -35,7 +31,7 @@ type Loop struct {
 
 // NewLoop returns a Loop with up to so many socket threads, which does nothing until Run is called. It lasts as long as the process.
 func NewLoop(socketThreads int) (l *Loop, err error) {
-	l = &Loop{startedAt: time.Now(), scheduler: cores.NewScheduler(), sender: newSender(), socketThreads: make([]*runner, socketThreads)}
+	l = &Loop{scheduler: cores.NewScheduler(), sender: newSender(), socketThreads: make([]*runner, socketThreads)}
 	l.runner, err = newRunner(l)
 	for i := 0; i < socketThreads && err == nil; i++ {
 		l.socketThreads[i], err = newRunner(l)
@@ -68,15 +64,6 @@ func (l *Loop) Spun() time.Duration {
 		spun += r.poller.spun.Load()
 	}
 	return time.Duration(spun)
-}
-
-// Inattention returns how long an event may have gone unseen: the length of the last pass, or of this one so far. Any goroutine may call it.
-func (l *Loop) Inattention() time.Duration {
-	longest := time.Duration(l.lastPass.Load())
-	if began := l.passBegan.Load(); began != 0 {
-		longest = max(longest, time.Since(l.startedAt)-time.Duration(began))
-	}
-	return longest
 }
 
 // longSpin outlasts the gaps between a busy node's requests.
@@ -120,7 +107,6 @@ func (l *Loop) Run(turn func() (more bool)) {
 	for busy := false; ; {
 		events := l.poller.next(busy, mainSpinTime(plan))
 		began := time.Now()
-		l.passBegan.Store(int64(began.Sub(l.startedAt)))
 		var onSockets time.Duration
 		if l.readSubloops(events) {
 			onSockets = time.Since(began)
@@ -133,8 +119,6 @@ func (l *Loop) Run(turn func() (more bool)) {
 		l.poller.yielder.Yield(turned)
 		busy = l.serveInline(plan.Assisted) || busy
 		ended := time.Now()
-		l.lastPass.Store(int64(ended.Sub(began)))
-		l.passBegan.Store(0)
 		l.scheduler.WorkedOnSockets(onSockets + ended.Sub(turned))
 		plan = l.replan(ended, turned.Sub(began)-onSockets)
 	}

@@ -25,9 +25,6 @@ func (l *Loop) Wake() { l.bell.Ring() }
 // Spun is always zero here.
 func (*Loop) Spun() time.Duration { return 0 }
 
-// Inattention is always zero here, since the loop watches nothing.
-func (*Loop) Inattention() time.Duration { return 0 }
-
 // SocketThreads is always zero here.
 func (*Loop) SocketThreads() int { return 0 }
 

@@ -46,10 +46,8 @@ var panicSites = map[*regexp.Regexp]string{
 var replacements = map[string]string{
 	"time.Now()":          "inject.Skew(time.Now())",
 	"renameio.WriteFile(": "inject.WhenWritable(renameio.WriteFile)(",
-	// The kernel's writes to the log bypass the file system that inject wraps.
-	"(q *Queue) Submit(w *Write) {": "(q *Queue) Submit(w *Write) { inject.AwaitThaw();",
-	"s.errorOf(e.result)":           "s.errorOf(inject.WriteResult(e.result))",
-	"done := s.write.Done":          "done := inject.WhenSynced(s.write.Done)",
+	// Commits bypass the file system that inject wraps.
+	"unix.Pwritev2(": "inject.AsCommit(unix.Pwritev2)(",
 }
 
 func writeOverlay(root, dir string) (flags []string, err error) {

@@ -144,7 +144,7 @@ func TestPrimaryWithAStalledSyncIsReplaced(t *testing.T) {
 	})
 }
 
-// The core itself then waits for the disk, so another goroutine must speak for the node.
+// The core must not wait for the disk, since it has to report it.
 func TestPrimaryOnAFrozenFileSystemIsReplacedAndNamed(t *testing.T) {
 	scenario(t, testcluster.Options{}, func(r *rig) {
 		primary := r.Primary(board)

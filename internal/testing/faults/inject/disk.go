@@ -111,28 +111,15 @@ func (f file) sync(really func() error) error {
 	return really()
 }
 
-// AwaitThaw is called where the core starts a write of the log.
-func AwaitThaw() {
-	for current.Load().LogFrozen {
-		time.Sleep(pollInterval)
+// AsCommit gives a call that writes and syncs the faults of a write and a sync of the log.
+func AsCommit[Call ~func(int, [][]byte, int64, int) (int, error)](write Call) Call {
+	return func(fd int, data [][]byte, offset int64, flags int) (int, error) {
+		for current.Load().LogFrozen {
+			time.Sleep(pollInterval)
+		}
+		count, err := write(fd, data, offset, flags)
+		return count, file{inLog: true}.sync(func() error { return err })
 	}
-}
-
-// WriteResult changes what the kernel says of a write to the log, which has bypassed the file.
-func WriteResult(result int64) int64 {
-	if current.Load().SyncFails {
-		return -int64(syscall.EIO)
-	}
-	return result
-}
-
-// WhenSynced returns done for such a write, held up as a sync of the log would be.
-func WhenSynced(done func(error)) func(error) {
-	log := file{inLog: true}
-	if faults := current.Load(); !log.syncStalls(faults) && faults.SyncDelay == 0 {
-		return done
-	}
-	return func(err error) { go func() { done(log.sync(func() error { return err })) }() }
 }
 
 func (f file) syncStalls(faults *Faults) bool {
