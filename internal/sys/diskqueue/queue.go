@@ -89,21 +89,21 @@ func (q *Queue) Submit(w *Write) {
 }
 
 func (q *Queue) perform(w *Write) error {
+	if q.Delay > 0 {
+		defer sleepUntil(q.simulatedEnd())
+	}
 	if w.Direct {
-		return q.writeThrough(w)
+		if taken, err := writeThrough(w); taken {
+			return err
+		}
 	}
-	return q.writeAndSync(w)
-}
-
-func (q *Queue) writeAndSync(w *Write) error {
-	return q.Do(w.File, func() error { return w.errorOf(w.File.WriteAt(w.Data, w.Offset)) })
-}
-
-func (w *Write) errorOf(count int, err error) error {
-	if err == nil && count < len(w.Data) {
-		return io.ErrShortWrite
-	}
-	return err
+	return q.writeAndSync(w.File, func() error {
+		count, err := w.File.WriteAt(w.Data, w.Offset)
+		if err == nil && count < len(w.Data) {
+			return io.ErrShortWrite
+		}
+		return err
+	})
 }
 
 // Do calls write and then syncs the file, for a caller that can wait. Once a sync has failed, all do.
@@ -111,6 +111,10 @@ func (q *Queue) Do(file File, write func() error) error {
 	if q.Delay > 0 {
 		defer sleepUntil(q.simulatedEnd())
 	}
+	return q.writeAndSync(file, write)
+}
+
+func (q *Queue) writeAndSync(file File, write func() error) error {
 	if err := write(); err != nil {
 		return err
 	}

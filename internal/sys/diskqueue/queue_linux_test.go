@@ -110,11 +110,19 @@ func TestFailedAndShortWritesAreErrors(t *testing.T) {
 	if err := <-submit(q, readOnly, block(t, 1), 0); !errors.Is(err, unix.EBADF) {
 		t.Errorf("a write to a file that is open for reading gave %v", err)
 	}
-	w := Write{Data: block(t, 1)}
-	if err := w.errorOf(blockSize/2, nil); !errors.Is(err, io.ErrShortWrite) {
+	if err := <-submit(q, shortFile{f}, block(t, 1), 0); !errors.Is(err, io.ErrShortWrite) {
 		t.Errorf("half a write gave %v", err)
 	}
 }
+
+// shortFile takes half of each write. Its descriptor has only a page cache, so the kernel declines to write through.
+type shortFile struct{ *testFile }
+
+func (shortFile) Fd() uintptr { return declining.Fd() }
+
+func (shortFile) WriteAt(data []byte, _ int64) (int, error) { return len(data) / 2, nil }
+
+var declining = os.NewFile(uintptr(must(unix.MemfdCreate("cached", unix.MFD_CLOEXEC))), "cached")
 
 func TestNoSyncSucceedsAfterOneHasFailed(t *testing.T) {
 	var q Queue

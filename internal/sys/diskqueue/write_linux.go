@@ -1,23 +1,24 @@
 package diskqueue
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // writeThrough writes and syncs in one call, which is one operation on a disk that can write through its cache.
-func (q *Queue) writeThrough(w *Write) error {
-	if q.Delay > 0 {
-		defer sleepUntil(q.simulatedEnd())
+// It does not take turns with other syncs, so it must not use the page cache, as some file systems do even for
+// a direct file. RWF_NOWAIT has the kernel decline those writes, and any other that could not start at once.
+func writeThrough(w *Write) (taken bool, err error) {
+	count, err := unix.Pwritev2(int(w.File.Fd()), [][]byte{w.Data}, w.Offset, unix.RWF_DSYNC|unix.RWF_NOWAIT)
+	if err == nil {
+		return count == len(w.Data), nil
 	}
-	for {
-		count, err := unix.Pwritev2(int(w.File.Fd()), [][]byte{w.Data}, w.Offset, unix.RWF_DSYNC)
-		if err != unix.EINTR { //nolint:errorlint // a bare Errno
-			return w.errorOf(count, err)
-		}
-	}
+	return !slices.Contains(refusals, err), err
 }
+
+var refusals = []error{unix.EAGAIN, unix.EOPNOTSUPP, unix.ENOSYS, unix.EINTR}
 
 // sleepUntil is more exact than time.Sleep.
 func sleepUntil(end time.Time) {

@@ -4,6 +4,6 @@ package diskqueue
 
 import "time"
 
-func (q *Queue) writeThrough(w *Write) error { return q.writeAndSync(w) }
+func writeThrough(*Write) (taken bool, err error) { return false, nil }
 
 func sleepUntil(end time.Time) { time.Sleep(time.Until(end)) }

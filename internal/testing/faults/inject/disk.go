@@ -118,7 +118,10 @@ func AsCommit[Call ~func(int, [][]byte, int64, int) (int, error)](write Call) Ca
 			time.Sleep(pollInterval)
 		}
 		count, err := write(fd, data, offset, flags)
-		return count, file{inLog: true}.sync(func() error { return err })
+		if err != nil {
+			return count, err // the write is made again through the file, if it was only declined
+		}
+		return count, file{inLog: true}.sync(func() error { return nil })
 	}
 }
 
