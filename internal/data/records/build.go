@@ -136,7 +136,7 @@ func (b *treeBuild) run(members *RangeSnapshot) {
 // buildWorkers leaves the core and its loops half of the processors, and more if they serve a live board.
 func (s *Store) buildWorkers() int {
 	const fewest, most = 2, 16
-	workers := runtime.GOMAXPROCS(0) / 2
+	workers := min(runtime.GOMAXPROCS(0), runtime.NumCPU()) / 2
 	if s.memory.sortedSets.liveBytes() > 0 {
 		workers /= 2
 	}

@@ -12,9 +12,14 @@ import (
 	"lanternfall.example/tallow/internal/sys/cgroup"
 )
 
+var given = min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
+
+// Given returns how many processors Go's runtime had at the start. Any that are added later are for goroutines that sleep in the kernel.
+func Given() int { return given }
+
 // Cores returns how many processors the process can keep busy. Go's runtime heeds only the quota of its own control group.
 func Cores() int {
-	return int(math.Ceil(min(float64(min(runtime.NumCPU(), runtime.GOMAXPROCS(0))), cgroup.Own().CPUQuota())))
+	return int(math.Ceil(min(float64(given), cgroup.Own().CPUQuota())))
 }
 
 // Meter reads the use of the processors that the process was allowed when the Meter was made.

@@ -5,11 +5,12 @@ package cpuwait
 import (
 	"context"
 	"math/rand/v2"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lanternfall.example/tallow/internal/sys/cpu"
 )
 
 const (
@@ -101,7 +102,7 @@ func (m *Meter) frozenIn(length, took, used time.Duration) time.Duration {
 		return 0
 	}
 	usedWhileLate := used - time.Duration(m.usualCores*float64(length))
-	usedByEachCore := used / time.Duration(runtime.GOMAXPROCS(0))
+	usedByEachCore := used / time.Duration(cpu.Given())
 	return max(late-max(usedWhileLate, usedByEachCore), 0)
 }
 

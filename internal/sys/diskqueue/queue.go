@@ -59,6 +59,7 @@ type writer struct {
 // KeepWriters starts goroutines that wait for writes, and so begin them sooner than new ones would.
 // It must come before the first write. They last as long as the process.
 func (q *Queue) KeepWriters() {
+	wait.MakeRoom(Depth)
 	q.writers = make([]writer, Depth)
 	for i := range q.writers {
 		q.writers[i].bell = wait.NewBell()
