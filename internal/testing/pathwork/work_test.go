@@ -58,11 +58,11 @@ func TestEverydayCommandsTakeNoMoreWork(t *testing.T) {
 	if workcount.Rerun(t, internal+"front/...", internal+"client/...", internal+"serve", internal+"repl/replica") {
 		return
 	}
-	runtime.GOMAXPROCS(1)
 	debug.SetGCPercent(-1) // a collection empties the pools
 	counts := map[string]time.Duration{}
 	synctest.Test(t, func(t *testing.T) {
 		c, played := startCluster(t), 0
+		runtime.GOMAXPROCS(1) // only now, since a gateway raises it as it starts
 		users := []user{connect(t, "node", c.atNode), connect(t, "gateway", c.atGateway)}
 		for i := range boardMembers {
 			users[0].exchange(encode(nil, fmt.Sprintf("ZADD board %d player:%d", 1000+i, i)), []byte(":1\r\n"))
@@ -76,7 +76,6 @@ func TestEverydayCommandsTakeNoMoreWork(t *testing.T) {
 			}
 		}
 	})
-	delete(counts, "pop/gateway/depth=16") // it varies with the order in which goroutines run
 	names := slices.Sorted(maps.Keys(counts))
 	if os.Getenv("TALLOW_TEST_RECORD") != "" {
 		var text []byte

@@ -1,7 +1,6 @@
 package workcount
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -70,6 +69,14 @@ func CountLookup[M ~map[K]V, K comparable, V any](table M) M {
 	return table
 }
 
+// Each goroutine has random numbers of its own, which follow from those of the one that started it. This is SplitMix64.
+func (gp *g) nextRandom() uint64 {
+	gp.randomState += 0x9e3779b97f4a7c15
+	x := (gp.randomState ^ gp.randomState>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
 func CountedNanoseconds() int64 { return counted / 1000 }
 func CountDuring(work func(), inBubble bool) (nanoseconds int64) {
 	before := counted
@@ -81,6 +88,19 @@ func CountDuring(work func(), inBubble bool) (nanoseconds int64) {
 	return (counted - before) / 1000
 }
 `
+
+// runtimePatches follow coroutines, count allocations, and give hashes and choices the same seeds in every run.
+var runtimePatches = []struct{ file, after, addition string }{
+	{"coro.go", "func coroswitch_m(gp *g) {", " isCounted := gp == countedGoroutine.ptr();"},
+	{"coro.go", "setGNoWB(&mp.curg, gnext)", "; if isCounted { countedGoroutine.set(gnext) }"},
+	{"malloc.go", "func mallocgc(size uintptr, typ *_type, needzero bool) unsafe.Pointer {", " countWork(stepPrice + int64(size)*allocatedBytePrice);"},
+	{"runtime2.go", "valgrindStackID uintptr", "; randomState uint64"},
+	{"proc.go", "newg.gopc = callerpc", "; newg.randomState = callergp.nextRandom()"},
+	{"rand.go", "func rand() uint64 {", " if gp := getg(); gp == gp.m.curg { return gp.nextRandom() };"},
+	{"../crypto/rand/text.go", "Read(src)", "; clear(src)"},
+	{"alg.go", "hashkey[i] = uintptr(bootstrapRand())", "; hashkey[i] = uintptr(i+1) * 0x9e3779b1"},
+	{"alg.go", "key[i] = bootstrapRand()", "; key[i] = uint64(i+1) * 0x9e3779b97f4a7c15"},
+}
 
 const measurer = `package workcount
 
@@ -127,23 +147,21 @@ func countingSources(packages []string) (overlay, error) {
 	if err != nil {
 		return nil, err
 	}
-	allocator, switcher, clock := filepath.Join(dirs[0], "malloc.go"), filepath.Join(dirs[0], "coro.go"), filepath.Join(dirs[1], "coroutine.go")
-	for _, path := range []string{allocator, switcher} {
-		source, err := os.ReadFile(path)
-		if err != nil {
+	sources[filepath.Join(dirs[0], "count.go")], sources[filepath.Join(dirs[2], "measure.go")] = counter, measurer
+	for _, patch := range runtimePatches {
+		path := filepath.Join(dirs[0], patch.file)
+		if sources[path] == "" {
+			source, err := os.ReadFile(path)
+			if err != nil {
+				return nil, err
+			}
+			sources[path] = string(source)
+		}
+		if err := sources.replace(path, patch.after, patch.after+patch.addition); err != nil {
 			return nil, err
 		}
-		sources[path] = string(source)
 	}
-	sources[filepath.Join(dirs[0], "count.go")], sources[filepath.Join(dirs[2], "measure.go")] = counter, measurer
-	const allocation = "func mallocgc(size uintptr, typ *_type, needzero bool) unsafe.Pointer {"
-	const leaving, entering = "func coroswitch_m(gp *g) {", "setGNoWB(&mp.curg, gnext)"
-	return sources, cmp.Or(
-		sources.replace(switcher, leaving, leaving+" isCounted := gp == countedGoroutine.ptr();"),
-		sources.replace(switcher, entering, entering+"; if isCounted { countedGoroutine.set(gnext) }"),
-		sources.replace(allocator, allocation, allocation+" countWork(stepPrice + int64(size)*allocatedBytePrice);"),
-		sources.replace(clock, "time.Since(origin)", "time.Duration(counter.CountedNanoseconds())"),
-	)
+	return sources, sources.replace(filepath.Join(dirs[1], "coroutine.go"), "time.Since(origin)", "time.Duration(counter.CountedNanoseconds())")
 }
 
 func list(format string, arguments ...string) ([]string, error) {
