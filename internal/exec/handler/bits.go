@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 
+	"lanternfall.example/tallow/internal/base/popcount"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -101,21 +102,9 @@ func countBits(c *run) {
 		total += bits.OnesCount8(uint8(bitField{offset: edge.start, width: edge.len()}.read(key)))
 	}
 	for piece := range key.Pieces(whole.start, whole.stop) {
-		total += countOnes(piece)
+		total += popcount.Bytes(piece)
 	}
 	c.count(total)
-}
-
-func onesInWord(word []byte) int { return bits.OnesCount64(binary.LittleEndian.Uint64(word)) }
-
-func countOnes(piece []byte) (total int) {
-	for ; len(piece) >= 4*wordBytes; piece = piece[4*wordBytes:] {
-		total += onesInWord(piece[:8]) + onesInWord(piece[8:16]) + onesInWord(piece[16:24]) + onesInWord(piece[24:32])
-	}
-	for _, last := range piece {
-		total += bits.OnesCount8(last)
-	}
-	return total
 }
 
 func findBit(c *run) {

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package popcount
+
+func countBlocks(blocks []byte) int { return countByWords(blocks) }
