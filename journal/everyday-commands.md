@@ -2,7 +2,71 @@
 
 Releases 0.3 and 0.4 together lost 45% of pipelined writes at nodes, and a third of reads, and no test noticed.
 
+All figures here are from eight cores of a crowded virtual machine: six for `tallow dev`, and two for `valkey-benchmark`. CPU is in µs a command, summed over the three nodes, with pipelines of 16, 20,000 keys and data in memory. It is the median and range of five alternating runs. No quiet machine was free.
+
 ## Fewer partitions in `tallow dev` and the scripts
 
-A node of a cluster of 200 holds 61 replicas, but `tallow dev`, `compare.sh` and `hugeboard.sh` put 2,500 to 4,096 on each. Each spread write then had a message, an acknowledgement and a log record to itself, all on cold state.
-They now give a node about 64. `init` keeps 4,096, since its count is permanent. This makes the measurements like a deployment; it makes no deployment faster.
+A node of a cluster of 200 holds 61 replicas, but `tallow dev`, `compare.sh` and `hugeboard.sh` put 2,500 to 4,096 on each. They now give it about 64. `init` keeps 4,096, since its count is permanent. This makes measurements like a deployment, and makes no deployment faster.
+
+| CPU | 4,096 | 64 |
+| --- | --- | --- |
+| `GET` at nodes | 6.3 (6.2-6.6) | 5.3 (4.7-5.5) |
+| `GET`, the gateway's part | 7.2 (6.8-7.4) | 6.8 (6.2-7.0) |
+| `SET` at nodes | 18.1 (17.5-25.0) | 20.0 (19.2-21.7) |
+
+A prototype on 0.4.0 had promised 1.6 to 1.9 times the writes. That did not appear in CPU. The likely reason is that replicas have since come to take fewer steps, which was the same saving.
+
+## A test of counted work
+
+`internal/testing/pathwork` runs the shipped connections, driver, replicas and engines in one `synctest` bubble, and counts the work of all its goroutines. It fails at 5% above its record, and at 20% below, so that a saving is kept. It leaves out sockets, the log's encoding and package `node`.
+
+Its first version (614f3196) failed by chance. There were four causes:
+
+| cause | spread | cure |
+| --- | --- | --- |
+| A gateway raises `GOMAXPROCS` as it starts, so goroutines ran at once and batches varied | 13% | Set it to 1 afterwards |
+| The cheapest round counted, which picks out luck | | The median of 64 |
+| Seeds of hashes, and the names in request IDs | 0.6% | The counting build gives each goroutine a fixed sequence |
+| Pooled channels passed from one bubble to the next | A crash | One bubble |
+
+In eight runs on the crowded machine, 10 of the 16 counts were then identical, and the rest within 0.1%. What is left is untraced.
+
+## The gateway
+
+A pipelined `GET` costs it 7 µs, of which the kernel has 20%. The profile is flat: no function has over 2.6% to itself.
+
+| part | share |
+| --- | --- |
+| Parsing, dispatch and the connection's order | 25% |
+| The driver's request and queue, on the way out | 20% |
+| The driver's reading of replies | 18% |
+| Taking calls back, and writing to clients | 24% |
+| Writing to nodes, and waiting | 9% |
+
+- **Tried and dropped:** a pool for the map of a connection's queues, with keys of 32 bits. It gave 6.2 (6.0-6.8) against 6.8 (6.2-7.0), nothing at nodes, and no change in counted work.
+- **Not built: loops that fill one at a time.** A lone `GET` costs 26 to 29 µs, of which the kernel has 56%. Writes to nodes take 19% and waits 11%, and only those would shrink. One loop in place of four saved the nodes 11 to 20% of a lone `SET` and `GET` in five of six pairs of runs, and rates were lost in noise.
+  Giving new connections to the first loop fails, because pools connect while idle and would all stay there. Sharing one thread and one set of links needs a connection to change links, which is safe only while it is idle, and under overload none is. So it takes moving a live connection between workers. An edge already has one set of links, and on two cores one loop.
+
+## A profile-guided build
+
+`scripts/pgo.sh` makes a profile of 165 KB.
+
+| CPU | without | with |
+| --- | --- | --- |
+| `SET` at nodes | 20.7 (18.0-22.3) | 17.6 (17.1-19.6) |
+| `GET` at nodes | 5.2 (4.8-6.3) | 4.7 (4.2-4.9) |
+| `GET`, the gateway's part | 6.5 (6.4-7.0) | 6.3 (6.0-6.7) |
+| `ZINCRBY`, one board | 15.0 (13.8-15.3) | 14.6 (13.4-15.0) |
+| A script's loop of 3,000 passes | 2,101 (1,917-2,206) | 2,024 (1,936-2,246) |
+
+It is not checked in. A build with it compiles every dependency again, which took 7 minutes of CPU, and CI would do so three times: plain, with the race detector, and for macOS. With `-pgo=off` there, CI would not test what ships. The board's updates gain too little to tell.
+
+## The worst gaps
+
+| case | found | done |
+| --- | --- | --- |
+| `BITCOUNT`, 3 MB | 1,060 µs (900-1,100) against Valkey's 170. Two thirds was the scalar loop | AVX2 (`base/popcount`): 506 (457-577). The loop alone went from 494 to 195. The rest is a look-up for each chunk of 4 KB |
+| A subscription | At the gateway, 325 µs on one connection and 165 on 20, and over 1 KB. Of 150,000 channels on nodes of 1 GiB, some got `OOM`. Each waits alone for three hubs, and a slot's first also makes its group, three seats and six probes | Nothing. A pipeline's subscriptions should share one round |
+| A script's plain loop | 600 ns a pass, against Valkey's 20. The interpreter library's dispatch, boxed numbers and check of its context take most; `%` is a call of a helper, a third; the meter takes 5% | Nothing. It needs an interpreter of our own, with the same count of steps |
+| `SET`, 100 KB | 3,900 µs at the nodes. Pebble's compactions take 27%, and copying 15%, in ten places of which none has 2% | Nothing |
+| The first `SRANDMEMBER` of 20,000 members | 1.7 ms, and 1.1 for the second, with the client's round trip. The set's index had been made as it grew, so this missed the cold case | Nothing |

@@ -1,7 +1,8 @@
 // Package workcount lets a test bound the work of some code without a clock, and without trusting that code's own accounts.
 //
 // The test runs again in a build whose sources count each call, pass of a loop and look-up in a map, and the bytes that are
-// copied, compared, allocated or handed to code that does not count, such as a hash. The count is the same on any machine.
+// copied, compared, allocated or handed to code that does not count, such as a hash. The count is the same on any machine,
+// and so are the seeds of hashes and random numbers.
 package workcount
 
 import (

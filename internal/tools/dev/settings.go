@@ -14,7 +14,7 @@ import (
 )
 
 // defaultPartitions gives each of three nodes about as many replicas as a node of a large cluster holds.
-// Thousands would make spread writes much dearer: see journal/everyday-commands.md.
+// See journal/everyday-commands.md.
 const defaultPartitions = 64
 
 const (
