@@ -46,4 +46,4 @@ A node is taken to be comfortable with 15,000 of those for each core, and a mach
 - An edge that holds the partition has the board twice.
 - The simulator plays the controllers' side, and found that an edge which became primary before it opened stayed listed. Relaying is tested only with real processes.
 - While the controllers are down, a dead edge stays in `CLUSTER SLOTS`.
-- Tests with stock libraries found that [a scan by hash tag was empty](bugs/tagged-scan-at-an-edge.md), and that [a dropped edge broke a `WATCH`](bugs/watch-at-a-dropped-edge.md).
+- Tests with stock libraries found that [a scan by hash tag was empty](bugs/tagged-scan-at-an-edge.md), that [the adapters could not walk the keys](bugs/adapter-walks-at-an-edge.md), and that [a dropped edge broke a `WATCH`](bugs/watch-at-a-dropped-edge.md).

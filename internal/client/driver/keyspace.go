@@ -60,6 +60,15 @@ func (c *Client) Scan(ctx context.Context, cursor uint64, options ...string) (ke
 	return all.Scan(ctx, cursor, options...)
 }
 
+// DoOnPartition runs one partition's share of DBSIZE, RANDOMKEY, SCAN or FLUSHALL.
+func (c *Client) DoOnPartition(ctx context.Context, id clustermap.PartitionID, args ...string) (Reply, error) {
+	routes, err := c.topology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.await(ctx, newPartitionRequest(id, routes.partitionCount(), args))
+}
+
 // partitions returns all the cluster's partitions.
 func (c *Client) partitions(ctx context.Context) (all keyspace.Partitions, err error) {
 	if c.options.RedisCluster {

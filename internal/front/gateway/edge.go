@@ -52,6 +52,7 @@ type EdgeConfig struct {
 type EdgeHandler = interface {
 	conn.Handler
 	calls.Forwarder
+	RunOnPartition(op *conn.Call, id clustermap.PartitionID, parsed *command.Command)
 }
 
 // NewEdge returns one that connects when it is first used.

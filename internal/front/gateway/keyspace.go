@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/keyspace"
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 // A walk is a connection's command that reads several partitions or spans all, while that runs. Later commands wait for it.
@@ -17,10 +19,52 @@ type walk struct {
 
 // runOnCluster runs a command that spans all partitions.
 func (h *handler) runOnCluster(op *conn.Call, parsed *command.Command) {
-	if !op.Span(parsed.Writes()) {
+	request, cluster := keyspace.NewRequest(parsed), h.client
+	h.runWalk(op, parsed.Writes(), func(ctx context.Context) ([]byte, error) { return request.Run(ctx, cluster) })
+}
+
+// RunOnPartition runs the command within TALLOW PARTITION, for an edge whose connection has nothing under way.
+func (h *handler) RunOnPartition(op *conn.Call, id clustermap.PartitionID, parsed *command.Command) {
+	h.useProtocol()
+	cluster, words := h.client, make([]string, len(parsed.Args))
+	for i, arg := range parsed.Args {
+		words[i] = string(arg)
+	}
+	h.runWalk(op, parsed.Writes(), func(ctx context.Context) ([]byte, error) {
+		reply, err := cluster.DoOnPartition(ctx, id, words...)
+		if err != nil {
+			return nil, err
+		}
+		share, err := resp.ParseValue(reply)
+		return appendShare(nil, share), err
+	})
+}
+
+// appendShare makes a partition's reply to a walk neutral again.
+func appendShare(dst []byte, share resp.Value) []byte {
+	switch share.Kind {
+	case resp.Status:
+		return resp.AppendOK(dst)
+	case resp.Int:
+		return resp.AppendInt(dst, share.Int)
+	case resp.Bulk:
+		return resp.AppendBulk(dst, share.Bytes)
+	case resp.Array:
+		dst = resp.AppendArray(dst, len(share.Elements))
+		for _, element := range share.Elements {
+			dst = appendShare(dst, element)
+		}
+		return dst
+	default:
+		return resp.AppendNull(dst)
+	}
+}
+
+func (h *handler) runWalk(op *conn.Call, write bool, run func(context.Context) ([]byte, error)) {
+	if !op.Span(write) {
 		return
 	}
-	request, cluster, write := keyspace.NewRequest(parsed), h.client, parsed.Writes()
+	timeout := h.client.Timeout()
 	ctx, stop := context.WithCancel(h.conn.Waiting())
 	h.walk = walk{op, stop}
 	op.Then = func(*conn.Call) {
@@ -30,9 +74,9 @@ func (h *handler) runOnCluster(op *conn.Call, parsed *command.Command) {
 	}
 	op.Go(write, func(context.Context) ([]byte, error) {
 		if write { // it takes two steps, which share one timeout
-			defer time.AfterFunc(cluster.Timeout(), stop).Stop()
+			defer time.AfterFunc(timeout, stop).Stop()
 		}
-		reply, err := request.Run(ctx, cluster)
+		reply, err := run(ctx)
 		if err != nil {
 			return nil, asReply(err)
 		}

@@ -198,7 +198,7 @@ func (h *handler) extension(op *conn.Call, parsed *command.Command) {
 	case subcommand == "park" && len(args) >= 6:
 		h.parkForRound(op, parsed)
 	case subcommand == "partition" && len(args) >= 4:
-		h.runOnPartition(op, args[2], args[3:])
+		h.runOnPartition(op, args[2], args[3:], h.relaysPartition(args))
 	default:
 		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "PIPELINE, TAGGED, RUNS, AGAIN, BY, PIECES, MORE, CANCEL, EXPIRE, URGE, TIME, ROUTES, WATCH, EDGES, EDGE, PARK, RELAY and PARTITION"))
 	}
@@ -243,7 +243,7 @@ func (h *handler) sendRoutes(op *conn.Call, have clustermap.Version) {
 }
 
 // runOnPartition runs a keyless command, such as SCAN, on one partition.
-func (h *handler) runOnPartition(op *conn.Call, id []byte, args [][]byte) {
+func (h *handler) runOnPartition(op *conn.Call, id []byte, args [][]byte, relays bool) {
 	partition, idErr := strconv.ParseUint(string(id), 10, 16)
 	parsed, err := command.Parse(args)
 	switch count := h.server.partitionCount(); {
@@ -255,6 +255,13 @@ func (h *handler) runOnPartition(op *conn.Call, id []byte, args [][]byte) {
 		op.Refuse(err.Error())
 	case !parsed.Spec.Is(command.PerPartition):
 		op.Refuse("ERR TALLOW PARTITION cannot run '" + parsed.Spec.Name + "'")
+	case relays && h.conn.Pipeline().UnderWay() == 0:
+		if denial := h.denialOf(&parsed); denial != nil {
+			op.Refuse(denial.Error())
+		} else {
+			h.startRelaying()
+			h.relay(op).RunOnPartition(op, clustermap.PartitionID(partition), &parsed)
+		}
 	default:
 		h.authorizeProbe(op, &parsed)
 		op.IsProbe = op.Number == h.probe && !parsed.Writes()
@@ -272,11 +279,16 @@ func (h *handler) urge(op *conn.Call, tag int64) {
 // authorizeProbe keeps the result of a command in TALLOW PARTITION from a user who may not run it.
 // Tallow's own client finds primaries by DBSIZE, so that is routed for anyone, and its refusal is not logged.
 func (h *handler) authorizeProbe(op *conn.Call, parsed *command.Command) {
-	user := access.RestrictedUser(h.conn.Session())
-	if user == nil {
-		return
+	if denial := h.denialOf(parsed); denial != nil {
+		op.Then = func(*conn.Call) { op.Refuse(cmp.Or(op.Err(), denial).Error()) }
 	}
-	if denial := user.Check(parsed); denial != nil {
-		op.Then = func(*conn.Call) { op.Refuse(cmp.Or[error](op.Err(), denial.Reply()).Error()) }
+}
+
+func (h *handler) denialOf(parsed *command.Command) error {
+	if user := access.RestrictedUser(h.conn.Session()); user != nil {
+		if denial := user.Check(parsed); denial != nil {
+			return denial.Reply()
+		}
 	}
+	return nil
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"strconv"
 
 	"lanternfall.example/tallow/internal/front/calls"
 	"lanternfall.example/tallow/internal/front/conn"
@@ -21,6 +22,7 @@ import (
 type EdgeHandler interface {
 	conn.Handler
 	calls.Forwarder
+	RunOnPartition(op *conn.Call, id clustermap.PartitionID, parsed *command.Command)
 }
 
 // A relaying is a connection's use of the node as an edge.
@@ -93,6 +95,16 @@ func (h *handler) relaysBlock(key []byte) bool {
 	return relays || h.relays(key)
 }
 
+// relaysPartition reports whether a command is a TALLOW PARTITION that is to be relayed.
+// The adapters send that to the node which they are shown for the partition's first slot, and that may be an edge.
+func (h *handler) relaysPartition(args [][]byte) bool {
+	if len(args) < 4 || !command.IsWord(args[0], "tallow") || !command.IsWord(args[1], "partition") || h.conn.Tagged() {
+		return false
+	}
+	id, err := strconv.ParseUint(string(args[2]), 10, 16)
+	return err == nil && h.server.hot.Load().relays(clustermap.PartitionID(id))
+}
+
 // MustWait is true only at an edge, since the core keeps each partition's order.
 func (h *handler) MustWait(parsed *command.Command) bool {
 	if !h.mayRelay() {
@@ -104,7 +116,7 @@ func (h *handler) MustWait(parsed *command.Command) bool {
 		hasKey = hasKey && parsed.Spec.Is(command.RunsBlock)
 	}
 	if !hasKey {
-		return false
+		return h.relaysPartition(parsed.Args)
 	}
 	_, relays, should := h.pathOf(key)
 	return relays != should || relays && h.relaying.MustWait(parsed)

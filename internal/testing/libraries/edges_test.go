@@ -15,6 +15,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"lanternfall.example/tallow/adapters/goredis"
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/peer"
@@ -190,6 +191,39 @@ func TestEverythingOnAHotSlotWorksAtAnEdge(t *testing.T) {
 	expect(t, c, "[1]", "EXEC")
 	if cluster.Primary(hotKey) != edge {
 		expect(t, c, "MOVED", "ZCARD", hotKey)
+	}
+}
+
+// An adapter sends each partition's share of a walk to the node of its first slot.
+func TestAdapterWalksAPartitionWhoseFirstSlotHasEdges(t *testing.T) {
+	t.Parallel()
+	const key = "{4129}board"
+	cluster, ctx := testcluster.Start(t, testcluster.Options{Nodes: 4, Partitions: 4}), t.Context()
+	if first, _ := clustermap.PartitionID(1).Slots(4); first != clustermap.SlotOf(key) {
+		t.Fatalf("the key's slot is not %d", first)
+	}
+	cluster.MustRun("hot", key, "--edges", "1")
+	edge := plain(t, openEdges(t, cluster)[0])
+	c := goredis.Adapt(redis.NewClusterClient(&redis.ClusterOptions{Addrs: cluster.Seeds()}))
+	defer c.Close()
+	expect(t, c, "1", "ZADD", key, 1, "ann")
+	expect(t, edge, "1", "TALLOW", "PARTITION", 1, "DBSIZE")
+	expect(t, c, "1", "DBSIZE")
+	expect(t, c, "["+key+"]", "KEYS", "*")
+	expect(t, c, key, "RANDOMKEY")
+	expect(t, c, "OK", "FLUSHALL")
+	expect(t, c, "0", "EXISTS", key)
+
+	expect(t, edge, "OK", "ACL", "SETUSER", "reader", "on", ">secret", "~*", "+get")
+	reader := edge.Conn()
+	defer reader.Close()
+	if err := reader.AuthACL(ctx, "reader", "secret").Err(); err != nil {
+		t.Fatal(err)
+	}
+	for _, walk := range []string{"DBSIZE", "FLUSHALL"} {
+		if err := reader.Do(ctx, "TALLOW", "PARTITION", 1, walk).Err(); !redis.HasErrorPrefix(err, "NOPERM") {
+			t.Errorf("%s by a user who may not run it gave %v", walk, err)
+		}
 	}
 }
 
