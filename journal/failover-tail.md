@@ -1,6 +1,6 @@
 # The longest wait when the primary is killed
 
-**The target of 150 ms is missed.** The finale met it until the log's writes became asynchronous, and a killed process began to keep its sockets open for longer. At 100,000 updates a second the core also has too little to spare. Reconnecting is not the cause, and nothing has been changed.
+**The finale meets the target of 150 ms. At 100,000 updates a second it is missed in some runs.** For a while both missed it, since the log's asynchronous writes [kept a killed process's sockets open](one-write.md#threads-in-place-of-aio).
 
 ## Method
 
@@ -48,8 +48,22 @@ These are two runs each of fa9ff8a8 and its parent, which differ only in a test,
 
 The finale's runs lasted 11 s and had a move, which cost 21 and 25 ms. Their p99 was 80. Stock clients overloaded the primary at the higher rate with no fault at all, which has not been traced.
 
+## Without asynchronous writes
+
+These are three runs each, in turn, on a quiet machine, with 5M members. The two loads ran side by side, on one disk. The generator marked the Go client's runs, and one finale with threads, as void.
+
+| ms | with AIO | with threads |
+| --- | --- | --- |
+| Until the last of 3,000 clients' sockets has closed | 114 to 143 | 48 to 60 |
+| The finale: longest gap | 123 to 139 | 29 to 55 |
+| **The finale: longest wait** | 177, 207, 262 | **58, 67, 79** |
+| 100,000 updates a second, the Go client: longest gap | 110 to 132 | 38 to 59 |
+| **Its longest wait** | 226, 229, 230 | **119, 161, 214** |
+
+In the slowest 1% of the Go client's updates, the new primary's largest stage was the wait in its sockets, unread: 47 to 137 ms.
+The generator adds up to 37 ms of its own, since it closes 3,000 connections on a few cores, where real clients have a machine each.
+
 ## What is left
 
-**The seal now comes 55 to 105 ms later**, and that is the largest stage. The kernel ends a killed process's asynchronous I/O before it closes its sockets. That was measured by itself at 32 ms, and we infer that it explains the rest too.
-The longer gap also multiplies the backlog, which a core at 95% drains slowly.
-A second process that shared the node's memory would let the sockets close first. That was not built: it needs a raw `clone`, must hold the folder's lock until the writes have ended, and does nothing for a machine that dies.
+The kernel still frees a dead process's memory before it closes the sockets. In a C program on a busy machine that took 16 to 27 ms for 3 GB on huge pages, and 55 to 59 ms for 500 MB on small ones.
+So a board of 40M should add about 20 ms with huge pages, and over 300 without. No node of that size was killed.

@@ -1,6 +1,6 @@
 # One write for each commit
 
-**Decision:** a commit is one synced write to a ring at the end of the segment's file. The core hands it to the kernel itself, by Linux AIO, and finds its end in its own epoll set.
+**Decision:** a commit is one synced write to a ring at the end of the segment's file. A thread that waits for it makes the write. At first the core did so itself, by Linux AIO, and the figures below are of that design unless they say otherwise. [It delayed failovers](#threads-in-place-of-aio), and is gone.
 Up to four are in flight, for as long as that proves quicker than waiting. The format is that of 0.4.0, so no feature level is needed.
 
 ## The problem
@@ -26,8 +26,9 @@ There is no second path. A commit that is too long for the ring has its bytes wr
 | who makes the write | verdict |
 | --- | --- |
 | io_uring | Docker's default profile forbids it. Not built |
-| A goroutine | 0.35 to 0.55 ms slower, below. It remains for the writes that the kernel declines, and for other systems |
-| **AIO with `RWF_NOWAIT`** | The kernel itself says when a write would have to wait, as for a file that grows, so nothing is predicted |
+| A goroutine | 0.35 to 0.55 ms slower, below. A new one for each write must wait for Go's scheduler |
+| **Four goroutines that sleep in the kernel** | 0.2 ms slower at the median. [Chosen later](#threads-in-place-of-aio) |
+| AIO with `RWF_NOWAIT` | The kernel itself says when a write would have to wait, as for a file that grows, so nothing is predicted |
 
 Of 500 writes in place, 0.5 ms apart, ext4 took all. XFS declined 178, presumably to update the file's time, and btrfs, overlayfs and tmpfs declined all.
 
@@ -90,16 +91,45 @@ It does not know of burst credits, which it spends faster than 0.4.0 did.
 
 ## What it costs
 
-- **A killed node's sockets close 32 ms later** on a calm host, and 60 on a busy one. The kernel ends an AIO context, which waits for RCU, before it closes the process's files. We had not expected that, and found no way round it. A machine that dies is noticed as before.
-- **The core can block**, on a frozen file system or behind its journal. The heartbeat timer then tells peers and controllers that the disk hangs, but the node confirms no reads meanwhile. Under a real `fsfreeze` updates stopped for 1.6 s, and none was lost.
+- **With AIO, a killed node's sockets closed 32 ms later** on a calm host, and 60 on a busy one. The kernel ends an AIO context, which waits for RCU, before it closes the process's files. We had not expected that, and found no way round it. A machine that dies is noticed as before.
+- **With AIO, the core could block**, on a frozen file system or behind its journal. The heartbeat timer then tells peers and controllers that the disk hangs, but the node confirms no reads meanwhile. Under a real `fsfreeze` updates stopped for 1.6 s, and none was lost.
 - **The two copies lie side by side**, where the row and its slot were far apart. One wide stretch of damage can pass for a tear until the row has the write, which takes 200 ms at most.
 - **Commits of 4 to 64 KiB are written three times**, not twice: a third more bytes in all for `SET` of 8 KB, and a quarter more in the game.
 
 The game at 15,000 a second, on three nodes with 4,096 partitions, took 7.3 to 7.5 s of CPU in place of 8.4 to 9.3, and under half the sleeps, in the two runs each that a busy machine did not disturb. Idle, and at 200 a second, nothing changed.
 
+## Threads in place of AIO
+
+The kernel ends a dead process's AIO context, which waits for RCU, before it closes the sockets. On a busy machine, an empty C program's socket closed 0.2 to 0.7 ms after `SIGKILL`, and 63 to 89 ms after it if the program had called `io_setup`.
+A frozen file system also blocked the core, and the node then answered no client until the thaw.
+
+Each write in flight now has a goroutine that sleeps on a futex, and makes one `pwritev2`. That removes the first two costs above, and the code that worked round the second. Commit 97b74ba6 has the AIO design.
+These are three runs each, in turn, on a quiet 32-core machine, in ms. The finale had 500,000 members and ran for 4 s, or 5M and 5 s for a kill.
+
+| | AIO | threads | threads, with six processors |
+| --- | --- | --- | --- |
+| Five nodes on 8 cores: p50 | 0.78 to 0.99 | 0.99 to 1.08 | |
+| Its p99 | 3.2 to 5.6 | 3.5 to 4.9 | |
+| Three nodes with 2 cores each: p50 | 0.87 to 1.03 | 1.48 to 1.88 | **1.12 to 1.13** |
+| Its p99 | 6.1 to 9.1 | 10.6 to 12.4 | **5.0 to 9.0** |
+| The longest wait after a kill | 177 to 262 | **58 to 79** | |
+
+**So the median pays 0.2 ms**, and these runs can't tell the p99s apart. The disk's stage is 150 µs longer, which is more than one wake-up should cost, and has not been traced. The 1 ms disks were not measured again.
+A goroutine that sleeps in the kernel keeps one of Go's processors, so with two of those the writers had to park. A node now has at least six.
+
+`RWF_NOWAIT` stays. Some file systems accept `O_DIRECT` and use the page cache anyway, and then only one of several syncs hears of a failure. The flag declines those writes, and their syncs take turns.
+
+| not built | why |
+| --- | --- |
+| A second process that shares the memory, and so inherits its teardown | It would keep AIO's median. But it needs a raw `clone` in assembly and a second lock, the OOM killer ends both at once, and the core could still block |
+| io_uring | Docker forbids it, so threads would be needed as well. Its writes can outlive the process, and so the folder's lock |
+| An early signal of death to the peers | Stock clients would still wait for their own sockets to close |
+
+A thread's write has ended before its process's files close, so a restarted node finds none still landing.
+
 ## Wrong guesses
 
-- A write that ends during a long turn is not seen to end. The first version would have called that a hung disk after a second, and a busy core a slow disk. Whoever asks about the disk now reaps first, and the limp detector leaves out the loop's last pass.
+- A write that ends during a long turn is not seen to end. The first version would have called that a hung disk after a second, and a busy core a slow disk. With AIO, whoever asked about the disk had to reap first.
 - A ring of 128 KiB on top of each file made a small log nearly half as large again, which a test of upgrades caught. It now comes out of the file's size.
 - Behind a row that lags lies what the file held before, and that can come within a byte of a checksum by chance. So that test for damage is skipped once a copy has mended the row. Release 0.4.0 still makes it, so a rollback just after a crash has a slight chance of a needless refill.
 
