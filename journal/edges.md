@@ -45,5 +45,6 @@ A node is taken to be comfortable with 15,000 of those for each core, and a mach
 - Only the keys that the map lists, four at most, are pulled through other edges. An edge pulls any other hot key of the slot from the primary.
 - An edge that holds the partition has the board twice.
 - The simulator plays the controllers' side, and found that an edge which became primary before it opened stayed listed. Relaying is tested only with real processes.
+- A cluster client [keeps no order](bugs/order-beside-a-hot-slot.md) between a hot slot and the rest of its partition.
 - While the controllers are down, a dead edge stays in `CLUSTER SLOTS`.
 - Tests with stock libraries found that [a scan by hash tag was empty](bugs/tagged-scan-at-an-edge.md), that [the adapters could not walk the keys](bugs/adapter-walks-at-an-edge.md), and that [a dropped edge broke a `WATCH`](bugs/watch-at-a-dropped-edge.md).
