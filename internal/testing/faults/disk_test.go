@@ -144,13 +144,17 @@ func TestPrimaryWithAStalledSyncIsReplaced(t *testing.T) {
 	})
 }
 
-// The core must not wait for the disk, since it has to report it.
+// The core must not wait for the disk, since it has to report it and to redirect its clients.
 func TestPrimaryOnAFrozenFileSystemIsReplacedAndNamed(t *testing.T) {
 	scenario(t, testcluster.Options{}, func(r *rig) {
 		primary := r.Primary(board)
 		r.inject(primary, inject.Faults{LogFrozen: true})
 		r.Primary(board, primary)
 		r.awaitHungDisk(primary)
+		r.await("the frozen node sends its clients on", func() bool {
+			reply, _ := ask(primary, time.Second, "ZCARD", board)
+			return strings.HasPrefix(reply.Text(), "MOVED")
+		})
 		r.update(1000)
 		r.mend()
 		r.expectBoardOnEveryReplica(1000)
