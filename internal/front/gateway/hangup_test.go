@@ -78,7 +78,8 @@ func TestWriteIsDroppedWhenItsClientGivesUp(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := testcluster.Start(t, testcluster.Options{})
-			address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})
+			// No write times out at this gateway, however long the outage takes. Only a hang-up can drop one.
+			address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience}})
 			viaGateway, retry := connect(t, address), connect(t, address)
 			viaGateway.script("SET n 0 => +OK")
 			primary, backups := pauseControllers(t, cluster, "n")
@@ -96,7 +97,9 @@ func TestWriteIsDroppedWhenItsClientGivesUp(t *testing.T) {
 
 			resumeControllers(cluster)
 			outage.end(primary)
-			retry.read()
+			if reply := retry.read().String(); reply != ":100" {
+				t.Errorf("the write whose client has stayed got %s", reply)
+			}
 			cluster.WaitHealthy()
 			retry.script(`GET n => "100"`)
 		})
