@@ -1,5 +1,10 @@
 package pubsub
 
+import (
+	"maps"
+	"slices"
+)
+
 // AllCommands is the name that a guard is given for a request that takes every permission.
 const AllCommands = "*"
 
@@ -31,12 +36,32 @@ func (guard Guard) check(request string, topic Topic) error {
 }
 
 // Review revokes the link's subscriptions that a guard does not allow, and leaves the rest undisturbed.
+// The guard may take long, so it runs without the hub's mutex. Only messages for this link wait for it.
 func (l *Link) Review(guard Guard) {
-	l.hub.mu.Lock()
-	defer l.hub.mu.Unlock()
-	for topic := range l.topics {
+	h, ended := l.hub, make(chan struct{})
+	defer close(ended)
+	h.mu.Lock()
+	topics := slices.Collect(maps.Keys(l.topics))
+	l.review = ended
+	h.mu.Unlock()
+
+	h.reviewing.Lock()
+	defer h.reviewing.Unlock()
+	refusals := map[Topic]error{}
+	for _, topic := range topics {
 		if err := guard.check(askSubscribe, topic); err != nil {
-			l.hub.revoke(l, topic, err)
+			refusals[topic] = err
 		}
+	}
+
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for topic, err := range refusals {
+		if l.topics[topic] {
+			h.revoke(l, topic, err)
+		}
+	}
+	if l.review == ended {
+		l.review = nil
 	}
 }

@@ -1,7 +1,6 @@
 package pubsub
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"sync"
@@ -26,6 +25,8 @@ type Hub struct {
 	clock
 	// proposals has the node's latest control.SetChange for each partition.
 	proposals sync.Map
+	// reviewing lets all links' reviews together take one core at most. It is taken before mu.
+	reviewing sync.Mutex
 
 	mu        sync.Mutex
 	freeBytes int64
@@ -165,7 +166,7 @@ func (h *Hub) reach(topic Topic) (patterns map[*Link][]string, subscribers int64
 }
 
 // publish sends a message once to each link that wants it, or else to none, and then returns what to wait for.
-func (h *Hub) publish(topic Topic, payload []byte, s stamp) (subscribers int64, obstacle *crowding) {
+func (h *Hub) publish(topic Topic, payload []byte, s stamp) (subscribers int64, wait func()) {
 	patterns, subscribers := h.reach(topic)
 	for _, group := range []groupID{topic.group(), allPatterns} {
 		if s.role == slotNotice && h.followers[group] != nil {
@@ -175,10 +176,12 @@ func (h *Hub) publish(topic Topic, payload []byte, s stamp) (subscribers int64, 
 		}
 	}
 	for l := range patterns {
-		obstacle = cmp.Or(l.out.obstacle(), obstacle)
+		if obstacle := l.obstacle(); obstacle != nil {
+			wait = obstacle
+		}
 	}
-	if obstacle != nil || len(patterns) == 0 {
-		return 0, obstacle
+	if wait != nil || len(patterns) == 0 {
+		return 0, wait
 	}
 	body, wire := messageBody([]byte(topic.Name), payload), s.encode()
 	for l, matched := range patterns {

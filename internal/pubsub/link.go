@@ -34,6 +34,8 @@ type Link struct {
 	topics   map[Topic]bool
 	requests int64
 	closed   bool
+	// review is set while the subscriptions are being reviewed, and is closed after that.
+	review chan struct{}
 	// hasAskedClock says that the relay has made its first request. One of release 0.3 never makes it.
 	hasAskedClock bool
 }
@@ -145,17 +147,28 @@ func (l *Link) post(dst []byte, topic Topic, payload []byte, s stamp) ([]byte, e
 		if h.isAbandoningSet(partitionOf(h.currentMap(), topic.slot())) {
 			break
 		}
-		subscribers, obstacle := h.publish(topic, payload, s)
-		if obstacle == nil {
+		subscribers, wait := h.publish(topic, payload, s)
+		if wait == nil {
 			h.taken.note(lane{s.id.Source, topic.slot()}, s.id.Number)
 			m := h.currentMap()
 			dst = resp.AppendWireInt(resp.AppendWireInt(resp.AppendCommandHeader(dst, 3), subscribers), int64(h.now()))
 			return resp.AppendArgument(dst, setIn(m, partitionOf(m, topic.slot())).String()), nil
 		}
 		h.mu.Unlock()
-		obstacle.wait()
+		wait()
 	}
 	return nil, errNotHere
+}
+
+// obstacle returns the wait that must precede a message for this link, or nil.
+func (l *Link) obstacle() (wait func()) {
+	if review := l.review; review != nil {
+		return func() { <-review }
+	}
+	if crowding := l.out.obstacle(); crowding != nil {
+		return crowding.wait
+	}
+	return nil
 }
 
 // Serve answers a node's relay until the connection fails or ctx ends, and closes it.
