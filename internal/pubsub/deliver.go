@@ -1,6 +1,8 @@
 package pubsub
 
 import (
+	"slices"
+	"sort"
 	"strconv"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -20,6 +22,13 @@ type arrival struct {
 
 func (c arrival) bytes() int { return 128 + len(c.frame.Body) }
 
+func (c arrival) lane() lane { return lane{c.id.Source, c.slot} }
+
+type heldCopy struct {
+	arrival
+	from *uplink
+}
+
 // A merger keeps the order of an audience's messages. Each hub sends them in order, so the first copies are in order too,
 // unless a hub has joined in midstream and is ahead. So its copies wait until the others have had time to bring the earlier ones.
 type merger struct {
@@ -27,6 +36,9 @@ type merger struct {
 	// lead is the hub that brought the first message, and so need not wait.
 	lead *uplink
 	held map[*uplink][]arrival
+	// lanes has the held copies that have not been delivered, by number. A hub that need not wait
+	// may still have missed some messages, so each copy is preceded by the earlier ones here.
+	lanes map[lane][]heldCopy
 }
 
 // receive takes what the hub has pushed.
@@ -105,6 +117,7 @@ func (r *Relay) merge(a *audience, from *uplink, c arrival) {
 	held := a.held[from]
 	if from == a.lead || now-joinedAt >= lateAfter || r.heldBytes > mostHeldBytes {
 		r.release(a, from)
+		r.catchUp(a, c)
 		r.deliver(a, from, c)
 		return
 	}
@@ -112,17 +125,37 @@ func (r *Relay) merge(a *audience, from *uplink, c arrival) {
 		r.after(joinedAt+lateAfter-now, func() { r.release(a, from) })
 	}
 	if a.held == nil {
-		a.held = map[*uplink][]arrival{}
+		a.held, a.lanes = map[*uplink][]arrival{}, map[lane][]heldCopy{}
 	}
 	a.held[from], r.heldBytes = append(held, c), r.heldBytes+c.bytes()
+	line := a.lanes[c.lane()]
+	a.lanes[c.lane()] = slices.Insert(line, countThrough(line, c), heldCopy{c, from})
 }
 
 func (r *Relay) release(a *audience, from *uplink) {
 	for _, c := range a.held[from] {
 		r.heldBytes -= c.bytes()
-		r.deliver(a, from, c)
+		r.catchUp(a, c)
 	}
 	delete(a.held, from)
+}
+
+// catchUp delivers the held copies of a message, and of those before it in its lane.
+func (r *Relay) catchUp(a *audience, c arrival) {
+	line := a.lanes[c.lane()]
+	due := countThrough(line, c)
+	for _, earlier := range line[:due] {
+		r.deliver(a, earlier.from, earlier.arrival)
+	}
+	if clear(line[:due]); due < len(line) {
+		a.lanes[c.lane()] = line[due:]
+	} else {
+		delete(a.lanes, c.lane())
+	}
+}
+
+func countThrough(line []heldCopy, c arrival) int {
+	return sort.Search(len(line), func(i int) bool { return line[i].id.Number > c.id.Number })
 }
 
 // deliver is the rule against repeats: only a message's first copy counts, and only for subscriptions that are older than it.

@@ -82,6 +82,25 @@ func TestEachMessageComesOnceInOrderAndSoonThroughEachFault(t *testing.T) {
 	}
 }
 
+func TestHubThatMissedAMessageDoesNotOvertakeItsHeldCopies(t *testing.T) {
+	inWorld(t, "a new audience", func(w *world) {
+		r := w.relay("subscriber")
+		l := w.listen(r, news)
+		bring := func(hub string, number uint64) {
+			r.locked(func() {
+				s, body := stamp{id: command.MessageID{Source: 1, Number: number}, at: r.now()}, messageBody([]byte(news.Name), fmt.Append(nil, number))
+				r.merge(r.audienceOf(news), r.uplinks[hub], arrival{s, news.slot(), Frame{Body: body}})
+			})
+		}
+		bring("a", 1)
+		bring("b", 3)
+		bring("c", 2)
+		bring("a", 4)
+		bring("b", 5)
+		l.expect(nil, "1", "2", "3", "4", "5")
+	})
+}
+
 func TestQuestionsAreAnsweredThroughEachFault(t *testing.T) {
 	for name, steps := range eachFault {
 		inWorld(t, name, func(w *world) {
