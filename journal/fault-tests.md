@@ -91,3 +91,7 @@ Not tried: a denser encoding of the controllers' messages. Encoding and decoding
 
 `wal.TestRecordBeyondATearNeverReturns` once panicked on a missing file. It listed the log's folder and read every file, while the open log renamed a spare one. It now reads only the segment that it checks (8c5e0d1).
 A second reader reproduced the old panic, and saw the new test fail 20 times of 20 once recovery stopped erasing the tail.
+
+## A race in the test of dropped writes
+
+`TestWriteIsDroppedWhenItsClientGivesUp` rested on a failover within 1.5 s. After 2.1 s on a busy machine, the write whose client stays was rightly refused, and the test ignored that reply. Its gateway now never times out, so only a hang-up can drop a write there, and the reply is checked. It passes with the outage made 5 s longer.
