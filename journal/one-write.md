@@ -133,6 +133,20 @@ A thread's write has ended before its process's files close, so a restarted node
 - A ring of 128 KiB on top of each file made a small log nearly half as large again, which a test of upgrades caught. It now comes out of the file's size.
 - Behind a row that lags lies what the file held before, and that can come within a byte of a checksum by chance. So that test for damage is skipped once a copy has mended the row. Release 0.4.0 still makes it, so a rollback just after a crash has a slight chance of a needless refill.
 
+## Tested by a second reader
+
+Each node's disk was an image on a second file system, whose page cache thus stood for a disk's volatile cache. Shutting that down cut the power, and freezing it hung the disk. A build without `RWF_DSYNC` lost writes at its first cut.
+Clients sent pipelines to one board, with retries, errors, pops, blocks and values of up to 2 MiB. Every count was checked, and the replicas were audited each second.
+
+| faults, on ext4, XFS and btrfs | result |
+| --- | --- |
+| 50 power cuts of one node or all, 42 of them with commits on threads | Nothing was lost, or taken for damage. In two of the runs, nodes often came back as 0.4.0 |
+| 15 disks that failed every write | The node stopped, and nothing was lost |
+| 26 hung disks or frozen file systems | Nothing was lost. [A frozen primary kept its clients](bugs/frozen-primary-kept-its-clients.md), which is fixed |
+| 8 times, another program filled the disks | Nothing was lost. Some nodes stopped, as with 0.4.0. Only on btrfs was the log the cause |
+
+The log of 0.4.0 also opened whatever the power cuts of `ring_test.go` had left, with every synced entry.
+
 ## What is left
 
 The disk is the largest stage. Three nodes share one that has no FUA, so each write is followed by a flush, which a kernel thread issues and which takes its turn.
