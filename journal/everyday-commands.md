@@ -14,7 +14,7 @@ A node of a cluster of 200 holds 61 replicas, but `tallow dev`, `compare.sh` and
 | `GET`, the gateway's part | 7.2 (6.8-7.4) | 6.8 (6.2-7.0) |
 | `SET` at nodes | 18.1 (17.5-25.0) | 20.0 (19.2-21.7) |
 
-A prototype on 0.4.0 had promised 1.6 to 1.9 times the writes. That did not appear in CPU. The likely reason is that replicas have since come to take fewer steps, which was the same saving.
+A prototype on 0.4.0 had promised 1.6 to 1.9 times the writes. That did not appear here, though [a million keys on a disk](#beside-040-and-valkey) show a quarter less CPU in two of four kinds of write. The likely reason is that replicas have since come to take fewer steps, which was the same saving.
 
 ## A test of counted work
 
@@ -29,7 +29,7 @@ Its first version (614f3196) failed by chance. There were four causes:
 | Seeds of hashes, and the names in request IDs | 0.6% | The counting build gives each goroutine a fixed sequence |
 | Pooled channels passed from one bubble to the next | A crash | One bubble |
 
-In eight runs on the crowded machine, 10 of the 16 counts were then identical, and the rest within 0.1%. What is left is untraced.
+In 20 runs on two crowded cores, each count then stayed within 0.2%. That is not exact. What is left is untraced.
 
 ## The gateway
 
@@ -70,3 +70,28 @@ It is not checked in. A build with it compiles every dependency again, which too
 | A script's plain loop | 600 ns a pass, against Valkey's 20. The interpreter library's dispatch, boxed numbers and check of its context take most; `%` is a call of a helper, a third; the meter takes 5% | Nothing. It needs an interpreter of our own, with the same count of steps |
 | `SET`, 100 KB | 3,900 µs at the nodes. Pebble's compactions take 27%, and copying 15%, in ten places of which none has 2% | Nothing |
 | The first `SRANDMEMBER` of 20,000 members | 1.7 ms, and 1.1 for the second, with the client's round trip. The set's index had been made as it grew, so this missed the cold case | Nothing |
+
+## Beside 0.4.0 and Valkey
+
+`valkey-benchmark -r 1000000` with 50 clients, on a shared disk, in three alternating runs of 1 s. Each cell has thousands a second, with their range, and then the median CPU. The machine's load makes the rates vary up to eightfold, so go by CPU.
+Valkey has two replicas, and three shards in the rows for nodes. Tallow is fe30c393 or just after, so its log still used Linux AIO.
+
+| case | 0.4.0 | 4,096 partitions | 64 partitions | Valkey that syncs | Valkey that saves nothing |
+| --- | --- | --- | --- | --- | --- |
+| Nodes, lone `SET` | 13 (9-15); 109 | 17 (15-21); 84 | 25 (16-25); 64 | 34 (12-46); 49 | 138 (20-138); 21 |
+| Nodes, lone `GET` | 31 (30-44); 36 | 35 (24-93); 45 | 64 (45-118); 26 | 127 (35-140); 12 | 103 (26-141); 12 |
+| Nodes, pipelined `SET` | 82 (67-85); 27 | 66 (49-123); 23 | 91 (62-129); 23 | 235 (73-244); 13 | 494 (146-583); 7.5 |
+| Nodes, pipelined `GET` | 261 (80-302); 7.1 | 163 (147-357); 8.0 | 432 (148-554); 4.9 | 1,254 (246-1,472); 1.6 | 880 (441-1,184); 1.7 |
+| Gateway, lone `SET` | 11 (7-11); 162 | 15 (12-16); 136 | 11 (9-18); 131 | 24 (8-34); 31 | 83 (17-84); 19 |
+| Gateway, lone `GET` | 17 (11-28); 70 | 33 (20-62); 61 | 47 (17-55); 51 | 27 (11-86); 11 | 81 (15-83); 11 |
+| Gateway, pipelined `SET` | 34 (25-36); 58 | 48 (22-64); 53 | 58 (33-58); 37 | 121 (63-213); 10 | 303 (53-342); 6.8 |
+| Gateway, pipelined `GET` | 113 (86-127); 16 | 111 (69-258); 17 | 132 (60-166); 14 | 389 (303-730); 1.6 | 625 (91-669); 1.5 |
+
+At nodes, the aims were all of a syncing Valkey's writes and 0.6 of its pipelined reads. **All three are missed**: lone writes reach 0.7, pipelined writes 0.4, and pipelined reads 0.35 to 0.5. Release 0.2 and the game's highest rate were not measured.
+
+| pipelined, at nodes | share of the CPU |
+| --- | --- |
+| `SET` | Applying on three copies 41%, with its fetching ahead; Pebble's batches and flushes 17%; clients' sockets and parsing 11%; admitting and logging 7% |
+| `GET` | Admitting and reading 35%; parsing 22%; replies 17% |
+
+The three main threads have over 70% of that work, so the next step is a node that spreads its partitions over cores.
