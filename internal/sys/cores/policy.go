@@ -32,6 +32,8 @@ const (
 	// Up to mostSpinning socket threads spin with it, if the share has coresBesideSockets for that thread and the log's.
 	// Four that spin were slower than four that sleep.
 	mostSpinning, coresBesideSockets = 2, 2
+	// slack is what the share may lack of that. A node that is alone on four cores measures 3.8 to 3.97, since the kernel works too.
+	slack = 1.0 / 3
 	// workToStaySplit is more than one thread could do, though sharing work adds to it.
 	workToStaySplit = 1.2
 	// busyWork is the most that a socket thread should have. It leaves room for the load to double.
@@ -139,6 +141,6 @@ func (p *policy) decide(now time.Time, w work, s share) {
 	p.Assisted = s.idle >= idleToAssist
 	p.meanWork += (w.forClients() - p.meanWork) / 10
 	p.Spins = p.meanWork >= workToSpin && s.cores >= coresToSpin
-	maySpin := min(mostSpinning, int(s.cores)-coresBesideSockets)
+	maySpin := min(mostSpinning, int(s.cores+slack)-coresBesideSockets)
 	p.SocketsSpin = p.Spins && p.Threads > 0 && p.Threads <= maySpin
 }

@@ -112,6 +112,8 @@ func TestTwoSocketThreadsSpinWhileThereIsWorkAndCoresToSpare(t *testing.T) {
 		{"with the idle time that spinning leaves", cpu.Use{Own: 3.2, Idle: 3.7, All: 8}, 8, hot, 2, true},
 		{"beside three busy programs", cpu.Use{Own: 3.2, Idle: 0.7, All: 8}, 8, hot, 2, false},
 		{"under a quota of three cores", cpu.Use{Own: 1.8, Idle: 30, All: 32}, 3, hot, 2, false},
+		{"alone on 4 cores", cpu.Use{Own: 1.8, Idle: 2.1, All: 4}, 4, hot, 2, true},
+		{"beside a busy program on 4", cpu.Use{Own: 2.9, Idle: 0.1, All: 4}, 4, hot, 2, false},
 		{"alone on 32 cores", cpu.Use{Own: 1.8, Idle: 30, All: 32}, 32, hot, 2, true},
 		{"in a peak", cpu.Use{Own: 3, Idle: 29, All: 32}, 32, work{main: 0.5, sockets: 1.4}, 2, true},
 		{"in a lull", cpu.Use{Own: 3, Idle: 29, All: 32}, 32, work{main: 0.05, sockets: 0.1}, 2, false},
