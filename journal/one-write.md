@@ -157,4 +157,4 @@ The disk is the largest stage. Three nodes share one that has no FUA, so each wr
 | Backups always poll | 0.73 to 0.85 / 2.8 to 4.0 | 3.6 to 3.7 | Worse: the way back to the socket's thread takes twice as long, probably since those threads then lose their share to poll |
 
 Both were one line in `wait.Loop.Run`, which gave the poller 1 ms to spin. In the slowest 1% the largest stage is the way back to the socket's thread, and runs in which that stage is short have a p99 near 2 ms.
-So the next step is in `sys/cores/policy.go`. The apply is a thirteenth of the wait, and runs of 6 s can't show the collector, so neither was touched.
+[slowest-updates.md](slowest-updates.md) follows that up. The apply is a thirteenth of the wait, and runs of 6 s can't show the collector, so neither was touched.
