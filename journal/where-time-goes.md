@@ -44,7 +44,7 @@ which queues behind the clients' packets in one tunnel. The other 24 ms of the m
 **The collapse was Tallow's.** It began before the kill, when all game servers connected at once to a primary whose host was withholding half of its cores. Two failovers later the board was on a healthy machine, and still served only 1,300 to 4,200 updates a second for 12 s.
 That machine's network was full, and the clients made 5.4 million resends, against 25,000 in the run before. So we infer that its packets went on refusals, resends and the copy. The backlog had not cleared when the run ended.
 
-## What follows
+### What follows
 
 Machines were neither computing nor on disk, so the coordination must change. In order:
 
@@ -52,6 +52,34 @@ Machines were neither computing nor on disk, so the coordination must change. In
 2. Make a refusal cost fewer packets than an answer, and bound retries.
 3. Don't wait for the slowest backup, since one machine in ten is starved.
 4. Load a board from many machines. That is only the benchmark's set-up, but it is the longest phase.
+
+## At 912e1363, with the new commit path and overload rules
+
+The same layout and schedule, on other hosts. They withheld 16% from the median server and 76% at worst, and generators were 55 ms late at p99. **The clusters differ, so the gain in the tails may be the hosts'.**
+This build still wrote its log by [Linux AIO](one-write.md).
+
+| a score update, ms | limit | half | 90% | 99% | last |
+| --- | --- | --- | --- | --- | --- |
+| `ECHO` in its place, from new connections | 2 | 10 | 35 | 1,150 | 2,100 |
+| The game | 4.1 idle; 12.5 by the echo | **27** | 60 | 207 | 570 |
+| From new connections, with a killed machine and a move | The same, and a gap of 0.13 s | **23** | 59 | 197 | 1,590 |
+
+Nothing collapsed or was refused, and there were 49,000 resends. No answer was wrong in 17.1 million acknowledged writes. The board moved in 36 s.
+
+| cores of 6, during the game | computing | kernel, with the tunnel | waiting for the disk | withheld | idle | packets a second | disk busy |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The median machine | 0.8 | 2.1 | 0.03 | 0.55 | 2.3 | 45,000 | 37% |
+| The board's primary | 1.1 | 2.5 | 0.03 | 0.25 | 2.1 | **82,000** | 35% |
+
+| at the primary, ms | in the socket | queues and hand-offs | its disk | **a backup's answer** | apply | all |
+| --- | --- | --- | --- | --- | --- | --- |
+| A typical update | 0.03 | 1.5 | 1.6 | **9.0** | 0.3 | 12.4 |
+| The slowest 1% | **23.9** | 20.0 | 9.4 | 10.2 | 10.3 | 73.8 |
+
+The median is now 2.2 times the limit by the echo. The slowest generators were again those that lost most CPU, with a correlation of 0.88.
+
+**What stands in the way is still the primary's packets.** A backup's answer takes 9 ms, where it takes 2.2 [behind edges](#at-fffeecf5-with-both-mended) with a fifth of the packets.
+**The controllers added no edge,** although the machine was past their threshold for most of three minutes. That is not traced. They also handed over groups of healthy primaries 326 times.
 
 ## The world event on small machines
 
