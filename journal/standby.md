@@ -17,7 +17,27 @@ Once all of home is given up, the planner balances as if there were none. Edges 
 A home moves no data. With more zones than copies, a later repair can take a partition's last replica out of it, and the status then says so.
 After a jam, primaries stay away for two minutes: 2 of 3,000 simulated runs showed that, when the check allowed one.
 
-MEASURED
+## What a cut costs
+
+The finale's p99 must stay within 10% with a cut each second. **That is neither shown nor refuted.** `scripts/cuts.sh` runs the finale and the game together, without and then with an archive,
+but it has run only on 8 shared cores at a load of 300: five nodes, 5,000 operations a second of each, for 15 s, with data in memory. The update p99 was 21 ms without and 25 with,
+in one pair whose generator was 6 and 9 ms late, so both are void. Run it on a quiet machine before building, in both orders.
+
+The same run counted, with a probe in `Ends.Resume` that noted each hold's length and the entries that would have committed but for it:
+
+| | |
+| --- | --- |
+| Holds, of four nodes in five | 88 |
+| Their length | 2.4 ms at the median, 6.0 at p90, 7.1 at most |
+| Entries that they delayed | 49, of roughly 20,000 at those nodes: a quarter of a percent |
+
+The node that logs most is never held (C1), so one hot board pays only for the archiver's reads. A second board pays as any other partition does.
+A hold of *h* ms each second delays at most *h* in a thousand of a node's writes, by *h* ms at most. So it reaches their p99.9 here, and their p99 only from about 10 ms.
+On 200 nodes [holds took 18 ms](archive.md), which would add up to 8 ms to that p99. There, cut every two seconds.
+
+**A cut without holds** can keep blocks whole. Every step and vote would carry the highest cut number that its sender has seen, and a primary would note its ends before it logs one with a higher number.
+A `Decide` is then never in a cut without its `Prepare`s, nor a `Finish` without its `Decide` or its predecessor (G2). But plain clients carry no number, so such a cut can have a client's later write without its earlier one.
+That is not one instant, and it changes every step's format. Keep the holds unless a large cluster shows the need.
 
 ## The design
 
