@@ -95,3 +95,7 @@ A second reader reproduced the old panic, and saw the new test fail 20 times of 
 ## A race in the test of dropped writes
 
 `TestWriteIsDroppedWhenItsClientGivesUp` rested on a failover within 1.5 s. After 2.1 s on a busy machine, the write whose client stays was rightly refused, and the test ignored that reply. Its gateway now never times out, so only a hang-up can drop a write there, and the reply is checked. It passes with the outage made 5 s longer.
+
+## One deadline for thousands of commands
+
+With 12 copies on two cores, `TestCopies` failed 5 times of 12, since one connection's deadline of 90 s covered all of its comparisons. Each command now has that long.

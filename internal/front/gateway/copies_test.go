@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/keeper"
@@ -55,8 +56,10 @@ func (c *copyingGateway) fromCopy(u *user, read string) (reply []byte) {
 	return reply
 }
 
+// raw gives each command the whole of Patience, since one connection may send thousands.
 func (u *user) raw(command string) []byte {
 	u.t.Helper()
+	_ = u.socket.SetDeadline(time.Now().Add(testcluster.Patience))
 	u.send(command)
 	reply, err := u.replies.ReadRaw()
 	if err != nil {
