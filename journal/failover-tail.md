@@ -1,6 +1,6 @@
 # The longest wait when the primary is killed
 
-**The finale meets the target of 150 ms. At 100,000 updates a second it is missed in some runs.** For a while both missed it, since the log's asynchronous writes [kept a killed process's sockets open](one-write.md#threads-in-place-of-aio).
+**The finale meets the target of 150 ms. At 100,000 updates a second the Go client misses it in some runs, and stock clients overload the primary with no fault at all.** For a while both missed it, since the log's asynchronous writes [kept a killed process's sockets open](one-write.md#threads-in-place-of-aio).
 
 ## Method
 
@@ -63,7 +63,24 @@ These are three runs each, in turn, on a quiet machine, with 5M members. The two
 In the slowest 1% of the Go client's updates, the new primary's largest stage was the wait in its sockets, unread: 47 to 137 ms.
 The generator adds up to 37 ms of its own, since it closes 3,000 connections on a few cores, where real clients have a machine each.
 
+## 100,000 updates a second, by client
+
+These are the longest waits in ms, in three runs each, in turn, of b04287e4 alone on a quiet machine. The board had 2M members, and a run took 4 s. A star marks a run that the generator called void.
+
+| | by default | with `--socket-threads 4` |
+| --- | --- | --- |
+| The Go client | 90*, 151*, 174* | **61, 67*, 70** |
+| Stock clients | 1,671 to 1,901, two of them void, with refusals | 289, and twice 1,778* or 2,523* with refusals |
+| Through four gateways | 2,310 to 2,998, with refusals | 141, and twice about 2,700 with refusals |
+
+Fixed socket threads halve the Go client's wait. That suggests that the new primary starts its own too late, though the flag also makes the event loops fewer. The policy has not been changed.
+
+**The other two rows show overload, not the failover.** In every run with refusals, updates waited 0.8 to 1 s in the second before the kill. A pass of the apply took 9 to 13 ms, where the Go client's took 0.3.
+In the one run that gateways kept up, they hid the kill: no client sent anything again, the gap was 26 ms, and that second was no worse than the others. The dead node's sockets closed in 7 to 19 ms, since it had few.
+
 ## What is left
+
+Why stock commands overload a primary that the Go client's do not has not been traced.
 
 The kernel still frees a dead process's memory before it closes the sockets. In a C program on a busy machine that took 16 to 27 ms for 3 GB on huge pages, and 55 to 59 ms for 500 MB on small ones.
 So a board of 40M should add about 20 ms with huge pages, and over 300 without. No node of that size was killed.
