@@ -72,3 +72,8 @@ These changed with [open shares](open-shares.md), after ec9da4a4. Package `lockt
 | L34's expected failure | Stricter: it is now an assertion |
 | The engine's tests of holds and trials | As strict. They run at level 5, the last that has those |
 | `across_test.go` | As strict. Three refusals are followed by a pause, since they now hold back later writes, and a new case checks that |
+
+## `outrunLog` in the tests of moves
+
+It wrote 6 MiB once, and waited for every log to be under 4. One run waited in vain at 4,912 KiB, which is six usual files and one whose room had doubled four times, as it does when many segments await a flush. Nothing ends that last segment but more writes.
+It now writes further rounds while it waits, and demands the same share of all that it has written. The cause is inferred from that size. **No second reader has checked this.**

@@ -29,6 +29,7 @@ func (q *partitionQueue) insertPreflight() {
 	check.kind, check.slot, check.origin = preflight, r.slot, origin{mode: forwarded, stream: r.stream}
 	check.queue, check.ctx, check.done, check.submitted = q, r.ctx, Callback(ignoreReply), r.submitted
 	check.popBytes, check.bulk = r.size(), r.bulk
+	check.turn.Patient = r.turn.Patient // or an overload would refuse the pop with it
 	check.id = append(check.id, r.id...)
 	q.requests.insertBefore(check, r)
 	q.unsent = check

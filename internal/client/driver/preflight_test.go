@@ -299,3 +299,15 @@ func TestPreflightThatOutlivesItsPopStopsNoNewCommand(t *testing.T) {
 	node.expect("SET k new").reply("+OK")
 	next.wantReply(t, "+OK")
 }
+
+func TestPreflightOfAPatientPopOutlastsAnOverload(t *testing.T) {
+	f := newFakeCluster(t)
+	f.showsPreflights.Store(true)
+	c, turn := f.client(Options{QuietAfter: time.Hour, Timeout: time.Minute}), firstTurn()
+	c.retries.owed, turn.Patient = savedRetries*retryPrice, true
+	popped := send(t, c.Stream().InTurn(turn), "LPOP", "k")
+	f.nodes[0].expect("EXISTS k").reply(shedReply)
+	f.nodes[0].expect("EXISTS k").reply(":1")
+	f.nodes[0].expect("LPOP k").reply("+job")
+	popped.wantReply(t, "+job")
+}
