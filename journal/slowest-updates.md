@@ -68,3 +68,17 @@ In µs, with two socket threads that spin. The slowest are those from p98 to p99
 - **Long turns** are most of the rest. On 8 shared cores the core had 40 turns a second of over 0.4 ms, and on 4 of its own about 10. They finished only about 40 requests each, and we did not find why they took so long.
   Applying and stepping were about a third of their time, and writing to the backups' sockets a quarter. A backup had 30 to 55 such turns.
 - The p99.9 was 2.4 to 17 ms. Runs this short can't show the collector or compaction, and neither was examined.
+
+## All changes together
+
+dc2a36c6 ran against 0.4.0 and Valkey on a quiet machine, three times each in turn, with one generator and about 64 replicas a node. It has the log's writer threads. These are the updates' p50 / p99 in ms.
+
+| run | 0.4.0 | now | Valkey 9.1 |
+| --- | --- | --- | --- |
+| Five nodes on 8 cores, 8 s | 1.42 / 4.7, 1.23 / 4.9, 1.23 / 5.1 | 1.29 / 5.1, 0.92 / 3.1, 0.89 / 3.4 | 0.30 / 1.4, 0.34 / 1.9, 0.24 / 5.6 |
+| Three nodes on 4 cores each | 1.49 / 5.8, 1.49 / 5.4, 1.14 / 5.3 | 0.97 / 3.8, 1.00 / 4.5, 0.88 / 3.6 | |
+| A generator that sleeps, 20 s | 1.57 / 4.9, 1.26 / 4.8, 1.20 / 4.6 | 1.25 / 4.4, 1.11 / 4.5, 1.05 / 5.7 | |
+| With a kill and a move, 30 s | 1.57 / 6.5, 1.41 / 15.2, 1.39 / 7.1 | 1.12 / 4.6, 1.15 / 5.8, 1.25 / 6.8 | |
+
+The median fell by an eighth to a third. The p99 fell by about 30% in the first two layouts' median runs, and not at all in the longer runs. **It is not halved.** The p99 of 1.5 to 2.6 ms on four cores a node, above, did not recur with the writer threads and this larger board.
+Ranks have nearly the same p99 as updates, 2.8 to 4.7 ms, and they need no disk. So the tail is not the disk's.

@@ -8,3 +8,5 @@ That partition had provisional pops and scripts that stop the log. The old node 
 **Not reproduced.** About 280 such refills under the test's loads, with audits two to four times a second, found no difference. Some had moves to the old node and back, and some had large writes beside them. Nor did 17 refills within this release, or thousands of audits with either release as the primary.
 
 **Where to look.** The digest covers more than keys: the disk grant, and each open pop's `Work`. A difference in those would be gone soon after. Having each replica keep the snapshot of a disputed audit would tell which part differs.
+
+The test's own steps were then looped 39 times on two cores each, with fresh data before each of 156 refills and a move to the refilled node after it. No audit differed. A reading of the engine's changes since 0.4.0 found no cause either.
