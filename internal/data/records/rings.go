@@ -11,6 +11,8 @@ import (
 const (
 	// ringedSetBytes is the size from which a set has a ring before anybody pulls, so that its copies outlast a failover or a move.
 	ringedSetBytes = mebibyte
+	// unpulledShare keeps such rings small, since most sets never get a copy, and the cache can't evict a ring to make room.
+	unpulledShare = 4
 	// leastPulledRingBytes lets the copy of a small set that changes quickly be a little late.
 	leastPulledRingBytes = 512 * kibibyte
 	// mostRingedBytes bounds what one entry adds, since a commit can't pause, and no pull splits an entry. A larger one restarts the ring.
@@ -44,6 +46,9 @@ func (tx *Tx) NoteSaved(g Generation, size Extent, from, to changes.Version) {
 	r, f := tx.partition.findSortedSet(g), &tx.feed
 	if r == nil || r.ring == nil && size.Bytes < ringedSetBytes {
 		return
+	}
+	if !r.isPulled {
+		size.Bytes /= unpulledShare
 	}
 	r.growRing(changes.LimitFor(size.Bytes))
 	saved := savedSet{generation: g, from: from, to: to, listFrom: len(f.list), end: int32(len(tx.changes.changes))}
@@ -125,6 +130,7 @@ func (p *Partition) Ring(g Generation, version changes.Version) *changes.Ring {
 	if r == nil {
 		r = new(residentSet)
 	}
+	r.isPulled = true
 	r.growRing(leastPulledRingBytes)
 	return r.ringFrom(version)
 }

@@ -50,6 +50,7 @@ type residentSet struct {
 	generation     Generation
 	set            *zset.SortedSet // nil while it loads
 	ring           *changes.Ring   // see rings.go
+	isPulled       bool            // a copy has read its ring
 	waiting        []func()
 	usedBy         uint64     // the partition's txCount when a Tx last used it
 	queued         *treeBuild // while a quick set waits for its turn
