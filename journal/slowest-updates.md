@@ -82,3 +82,5 @@ dc2a36c6 ran against 0.4.0 and Valkey on a quiet machine, three times each in tu
 
 The median fell by an eighth to a third. The p99 fell by about 30% in the first two layouts' median runs, and not at all in the longer runs. **It is not halved.** The p99 of 1.5 to 2.6 ms on four cores a node, above, did not recur with the writer threads and this larger board.
 Ranks have nearly the same p99 as updates, 2.8 to 4.7 ms, and they need no disk. So the tail is not the disk's.
+
+With 1 ms disks 1 ms apart, on a million members, the same code's medians were 2.7, 3.1 and 3.2 ms, the last two while the host withheld CPU. That is 1.4 to 1.6 times the computed floor of 2.0, so the target of 1.3 is missed too.

@@ -123,3 +123,8 @@ A is about 700 lines, B 700 and C 500, without tests. With two people, B's autho
 not even ticks. A last cut is taken of those ends, and promoted. The source then follows from that same cut, with no new base, since its logs are a prefix of its successor's.
 Each step is one committed role, so repeating the command resumes it. Test it by stopping the command, and each leader, after every role.
 After a disaster, the old source's logs run past the instant, and those partitions need new bases.
+
+## The cuts on a quiet machine
+
+`scripts/cuts.sh` at 672a30a4 gave these p99s of updates in ms, without and with the archive: 9.5 and 7.3, 5.0 and 6.0, and with the archive first 4.5 and 6.2. In a fourth pair the host withheld CPU, and two more runs failed or timed out while it did.
+So the archive was slower in two pairs of three, by 20% and 38%, and faster by 23% in one. Runs of 10 s can't resolve 10%. **The limit is still not shown.** Longer runs should turn the archive on and off many times.
