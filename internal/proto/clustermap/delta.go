@@ -27,8 +27,9 @@ type Delta struct {
 	Controllers []string `cbor:",omitempty"`
 	// RollCall is set only if it has changed since From.
 	RollCall *RollCall `cbor:",omitempty"`
-	// So is Users.
-	Users *Users `cbor:",omitempty"`
+	// So are Users and Standby.
+	Users   *Users   `cbor:",omitempty"`
+	Standby *Standby `cbor:",omitempty"`
 }
 
 // Errors of Map.Apply.
@@ -52,6 +53,9 @@ func (m *Map) Since(from Version) *Delta {
 	}
 	if m.Users.Changed > from {
 		d.Users = &m.Users
+	}
+	if m.Standby.Changed > from {
+		d.Standby = &m.Standby
 	}
 	for _, n := range m.Nodes {
 		if n.Changed > from {
@@ -92,7 +96,7 @@ func (m *Map) Apply(d *Delta) (*Map, error) {
 	return &Map{
 		Cluster: d.Cluster, Version: d.To, Level: d.Level, IDRetention: d.IDRetention, Restore: d.Restore, Clock: d.Clock,
 		ExtraCopies: d.ExtraCopies, Eras: eras, Controllers: controllers, RollCall: *cmp.Or(d.RollCall, &m.RollCall), Nodes: nodes, Partitions: partitions,
-		Users: *cmp.Or(d.Users, &m.Users), Hot: d.Hot, Home: d.Home,
+		Users: *cmp.Or(d.Users, &m.Users), Standby: *cmp.Or(d.Standby, &m.Standby), Hot: d.Hot, Home: d.Home,
 	}, nil
 }
 

@@ -27,7 +27,8 @@ type Map struct {
 	// Hot has the hot slots, in order. There are none below Level6.
 	Hot []*HotSlot `cbor:",omitempty"`
 	// Home has the zones in which primaries stay while they can, in order. There are none below Level6.
-	Home []string `cbor:",omitempty"`
+	Home    []string `cbor:",omitempty"`
+	Standby Standby  `cbor:",omitzero"`
 	// Nodes holds node n at index n-1. Removed nodes keep their place.
 	Nodes []*Node
 	// Partitions is empty until the cluster is initialised.
@@ -98,9 +99,12 @@ const (
 	Sealing
 	// Levelling: Leader is the candidate, and brings another replica level.
 	Levelling
+	// Following: the cluster is a standby. There is no leader, and each replica pulls the source's entries, whose epochs
+	// have nothing to do with the partition's. InSync has those that keep up, and one member at least.
+	Following
 )
 
-func (p Phase) String() string { return [...]string{"active", "sealing", "levelling"}[p] }
+func (p Phase) String() string { return [...]string{"active", "sealing", "levelling", "following"}[p] }
 
 // Partition says who holds and leads one partition.
 type Partition struct {
@@ -138,6 +142,9 @@ type Replica struct {
 	// Leaving asks the primary to drop the node from the in-sync set once every
 	// replica that stays is in it.
 	Leaving bool `cbor:"3,keyasint,omitempty"`
+	// Discard asks the node to delete its copy, and to leave it empty. It is set only at a standby (S4), but lasts
+	// into any phase, until the node has said that it has. Since changes whenever it does.
+	Discard bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Primary returns the last active primary. It serves only if Phase is Active.

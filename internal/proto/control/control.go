@@ -112,6 +112,9 @@ type Report struct {
 	// Edges has the slots of which the node is an edge, once it has tried their primaries.
 	Edges []EdgeReport `cbor:",omitempty"`
 
+	// Holdings, if present, has all the node's replicas that are Following, or are to be discarded. It comes with each heartbeat.
+	Holdings []Holding `cbor:",omitempty"`
+
 	Answers      []Answer
 	SetChanges   []SetChange
 	Resignations []Resignation

@@ -89,7 +89,7 @@ func MustSaveFirst(saved, next *clustermap.Map, self clustermap.Member) bool {
 		return false
 	}
 	if saved.Stamp().Era != next.Stamp().Era || saved.Level != next.Level || saved.Restore != next.Restore || saved.Clock != next.Clock ||
-		saved.Users.Changed != next.Users.Changed || !slices.Equal(saved.Home, next.Home) ||
+		saved.Users.Changed != next.Users.Changed || saved.Standby.Changed != next.Standby.Changed || !slices.Equal(saved.Home, next.Home) ||
 		saved.ExtraCopies != next.ExtraCopies || len(saved.Nodes) != len(next.Nodes) || len(saved.Partitions) != len(next.Partitions) || !saved.Current(self) {
 		return true
 	}

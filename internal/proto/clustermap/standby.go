@@ -1,0 +1,97 @@
+package clustermap
+
+import "lanternfall.example/tallow/internal/base/wire"
+
+// Role is a cluster's part in a pair, of which one takes writes and the other is its standby.
+type Role uint8
+
+const (
+	// Serves is the role of any ordinary cluster, whether or not a standby follows it.
+	Serves Role = iota
+	// Follows is that of a standby. All its partitions are Following.
+	Follows
+	// Promoting lasts from a promotion until every partition is Active. Those that are serve already.
+	Promoting
+	// Yielding is that of a source in a switch. Its primaries finish their requests, and then log nothing.
+	Yielding
+	// Replaced is that of a source which has learnt that its standby was promoted without it.
+	Replaced
+)
+
+func (r Role) String() string {
+	return [...]string{"serves", "follows", "promoting", "yielding", "replaced"}[r]
+}
+
+// ServesClients reports whether a cluster in this role may answer for any key.
+func (r Role) ServesClients() bool { return r == Serves || r == Promoting }
+
+// Standby is a cluster's place in a pair. It is zero below Level6, and at a source that has only ever been followed.
+// docs/failover.md has the rules, S1 to S5.
+type Standby struct {
+	// Changed is the map version that last changed this value.
+	Changed Version `cbor:"1,keyasint,omitempty"`
+	Role    Role    `cbor:"2,keyasint,omitempty"`
+	// Term counts the promotions that have led to the data.
+	Term uint64 `cbor:"3,keyasint,omitempty"`
+	// Peer is the other cluster, and Seeds are its controllers. A promoted cluster drops the Seeds once that one knows.
+	Peer  ClusterID `cbor:"4,keyasint,omitempty"`
+	Seeds []string  `cbor:"5,keyasint,omitempty"`
+	// Source is set while the cluster Follows, once the source has been heard.
+	Source *Source `cbor:"6,keyasint,omitempty"`
+	// Instant is the cut up to which replicas apply (S2), and from which a promotion goes on (S5).
+	// It is nil in other roles than Follows and Promoting, and until there is one.
+	Instant *Cut `cbor:"7,keyasint,omitempty"`
+	// Promotion is the cluster's last.
+	Promotion Promotion `cbor:"8,keyasint,omitzero"`
+}
+
+// A Promotion made a standby take writes.
+type Promotion struct {
+	// Instant is the time up to which it had everything, and At the time of the order. Both are in Unix milliseconds.
+	Instant int64 `cbor:"1,keyasint,omitempty"`
+	At      int64 `cbor:"2,keyasint,omitempty"`
+	// Generation is the one in which every partition went on. It is above all of the source's.
+	Generation uint32 `cbor:"3,keyasint,omitempty"`
+	// Switched says that the source had stopped first, so that nothing was lost.
+	Switched bool `cbor:"4,keyasint,omitempty"`
+}
+
+// Source says where a standby's replicas pull from.
+type Source struct {
+	// Version is that of the source's map.
+	Version Version `cbor:"1,keyasint,omitempty"`
+	// PeerAddrs has that of the source's node n at index n-1.
+	PeerAddrs []string `cbor:"2,keyasint,omitempty"`
+	// Holders has the nodes of each partition's replicas, its leader or last primary first.
+	Holders [][]NodeID `cbor:"3,keyasint,omitempty"`
+}
+
+// A Cut is one instant of all of a cluster's partitions.
+type Cut struct {
+	// Time is that cluster's, in Unix milliseconds. The cut has every write that was acknowledged before it.
+	Time int64 `cbor:"1,keyasint,omitempty"`
+	Ends Ends  `cbor:"2,keyasint,omitempty"`
+	// Yield, if set, is the Changed of that cluster's Standby, under which it was Yielding and every primary had stopped.
+	// For as long as that value stands, no write is acknowledged after the cut.
+	Yield Version `cbor:"3,keyasint,omitempty"`
+}
+
+// Ends says where the log of partition p ends, at index p.
+type Ends []Position
+
+// MarshalBinary packs them, since each node of a standby is sent them all every second.
+func (e Ends) MarshalBinary() (data []byte, _ error) {
+	for _, end := range e {
+		data = wire.AppendUint(data, uint64(end.Epoch), uint64(end.Seq))
+	}
+	return data, nil
+}
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (e *Ends) UnmarshalBinary(data []byte) error {
+	in := wire.NewReader(data)
+	for *e = nil; in.Len() > 0; {
+		*e = append(*e, Position{Epoch(in.Uint()), Seq(in.Uint())})
+	}
+	return in.Err()
+}

@@ -1,0 +1,29 @@
+package control
+
+import (
+	"slices"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// A Holding is what one replica of a standby has on its disk.
+type Holding struct {
+	Partition clustermap.PartitionID `cbor:"1,keyasint,omitempty"`
+	// Since is that of the assignment on which the replica has acted.
+	Since clustermap.Version `cbor:"2,keyasint,omitempty"`
+	// Applied is where its data stands, and Synced has the last synced entry of each epoch after that.
+	// Both are zero if it is empty, damaged, or being filled or deleted.
+	Applied clustermap.Position   `cbor:"3,keyasint,omitzero"`
+	Synced  []clustermap.Position `cbor:"4,keyasint,omitempty"`
+	// Lost says that it cannot go on: it is damaged, or the source's logs no longer continue its own.
+	Lost bool `cbor:"5,keyasint,omitempty"`
+	// Discarded says that it has done as [clustermap.Replica.Discard] asks, durably.
+	Discarded bool `cbor:"6,keyasint,omitempty"`
+}
+
+// Holds reports whether the replica could go on from exactly this end of a cut.
+func (h *Holding) Holds(end clustermap.Position) bool {
+	return h.Applied == end || h.Applied.Seq < end.Seq && slices.ContainsFunc(h.Synced, func(last clustermap.Position) bool {
+		return last.Epoch == end.Epoch && last.Seq >= end.Seq
+	})
+}
