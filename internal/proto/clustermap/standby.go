@@ -41,8 +41,21 @@ type Standby struct {
 	// Instant is the cut up to which replicas apply (S2), and from which a promotion goes on (S5).
 	// It is nil in other roles than Follows and Promoting, and until there is one.
 	Instant *Cut `cbor:"7,keyasint,omitempty"`
+	// Horizon is a later cut, set while replicas are being filled. Those that have no Instant to keep apply up to it, so that their logs stay short.
+	Horizon Ends `cbor:"9,keyasint,omitempty"`
 	// Promotion is the cluster's last.
 	Promotion Promotion `cbor:"8,keyasint,omitzero"`
+}
+
+// Limit returns the last entry that a Following replica may apply, given where its data stands (S2).
+func (s *Standby) Limit(p PartitionID, applied Position) Position {
+	switch {
+	case s.Instant != nil && (s.Horizon == nil || !s.Instant.Ends[p].Less(applied)):
+		return s.Instant.Ends[p]
+	case s.Horizon != nil:
+		return s.Horizon[p]
+	}
+	return Position{}
 }
 
 // A Promotion made a standby take writes.

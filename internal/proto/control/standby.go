@@ -6,6 +6,21 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
+// CutPurpose opens a link from a standby's controller to any node of its source. Each frame with a CutRequest gets one with a CutReply.
+const CutPurpose = "cut"
+
+// CutRequest asks for a cut of the whole cluster, taken from now on.
+type CutRequest struct {
+	// Map is the oldest version of the map by which the node may answer.
+	Map clustermap.Version `cbor:"1,keyasint,omitempty"`
+}
+
+// CutReply has a cut, or why there is none at present. Its ends have yet to commit (C5).
+type CutReply struct {
+	Cut   *clustermap.Cut `cbor:"1,keyasint,omitempty"`
+	Error string          `cbor:"2,keyasint,omitempty"`
+}
+
 // A Holding is what one replica of a standby has on its disk.
 type Holding struct {
 	Partition clustermap.PartitionID `cbor:"1,keyasint,omitempty"`
