@@ -3,7 +3,7 @@ package replica
 import "lanternfall.example/tallow/internal/proto/clustermap"
 
 // This file is a node's part in a cut, which is one instant of all partitions that a backup or an archive records.
-// tools/backup/cut.go has the rules, C1 to C5.
+// tap/cut.go has the rules, C1 to C5.
 
 // Ends is a node's part in a cut: where the logs that it leads ended at one moment.
 //

@@ -32,8 +32,9 @@ var mayImport = map[string][]string{
 	"front/calls":     {"base", "proto", "front/transport", "front/pacing", "front/pipeline", "front/stats", "front/slowlog", "front/subscriber"},
 	"front/gateway":   {"base", "sys", "proto", "pubsub", "script", "front", "client", "copies", "data/idtable"},
 	"client":          {"base", "proto", "pubsub"},
+	"tap":             {"base", "proto", "exec/transfer", "repl/peer"},
 	"node":            {"base", "sys", "proto", "pubsub", "script", "data", "exec", "repl", "serve", "controlplane", "front"},
-	"tools":           {"base", "sys", "proto", "data", "exec", "repl", "controlplane", "front", "client", "node"},
+	"tools":           {"base", "sys", "proto", "data", "exec", "repl", "tap", "controlplane", "front", "client", "node"},
 	"cmd":             {"base", "sys", "proto", "data", "exec", "repl", "serve", "controlplane", "front", "client", "node", "tools"},
 }
 

@@ -126,7 +126,7 @@ func (t *baseTaker) take(ctx context.Context, p int) error {
 	if err := folder(t.work).makeWayTo(stored.file()); err != nil {
 		return err
 	}
-	request := transfer.Request{Verb: transfer.VerbBase, Partition: clustermap.PartitionID(p), Reader: t.follower.reader}
+	request := transfer.Request{Verb: transfer.VerbBase, Partition: clustermap.PartitionID(p), Reader: t.follower.Reader}
 	if err := made.fetch(ctx, &t.primaries, request, renewal.begin, t.compressor, t.meter); err != nil {
 		_ = os.Remove(made.path) // there may be none
 		if isLocal(err) || ctx.Err() != nil {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"lanternfall.example/tallow/internal/tap"
 )
 
 // Each new instant rests on files that were written long before, and may have been lost since. So the archiver keeps looking
@@ -256,7 +258,7 @@ func (a *archiver) reopen(ctx context.Context) (*archive, error) {
 
 // withdrawIfGone is for a run that has failed. If that has lost its label, it tells the nodes that nothing can be restored.
 func (a *archiver) withdrawIfGone(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, tap.SilenceTimeout)
 	defer cancel()
 	loss := a.newInventory().find(ctx, labelFile)
 	if loss == nil {

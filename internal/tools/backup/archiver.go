@@ -17,6 +17,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/tap"
 	"lanternfall.example/tallow/internal/tools/admin"
 )
 
@@ -56,13 +57,12 @@ type archiver struct {
 	cluster *cluster
 	clock   clusterClock
 
-	follower     *follower
+	follower     *tap.Follower
 	tracks       []track
 	waitingBytes atomic.Int64
 
 	// These belong to the goroutine that takes cuts.
-	cutter         cutter
-	links          cutLinks
+	cutter         *tap.Cutter
 	checkpointedAt time.Time
 	// followed is the newest map of the history that the tracks follow.
 	followed clustermap.Stamp
@@ -100,8 +100,8 @@ func archiveOneHistory(ctx context.Context, options ArchiveOptions) error {
 		return err
 	}
 	defer c.close()
-	a := &archiver{keep: options.Keep, once: options.Once, ready: options.Ready, cluster: c, links: cutLinks{}}
-	defer a.links.close()
+	a := &archiver{keep: options.Keep, once: options.Once, ready: options.Ready, cluster: c, cutter: tap.NewCutter(c)}
+	defer a.cutter.Close()
 	if a.archive, err = c.openOrCreateArchive(ctx); err != nil {
 		return err
 	}
@@ -130,14 +130,14 @@ func (a *archiver) run(ctx context.Context) error {
 		}
 	}
 	jobs, working := errgroup.WithContext(ctx)
-	for _, job := range []func(context.Context) error{a.follower.run, a.report, a.takeMissingBases, a.renewBases, a.takeCuts, a.keepPruning, a.keepChecking} {
+	for _, job := range []func(context.Context) error{a.follower.Run, a.report, a.takeMissingBases, a.renewBases, a.takeCuts, a.keepPruning, a.keepChecking} {
 		jobs.Go(func() error { return job(working) })
 	}
 	return jobs.Wait()
 }
 
 func (c *cluster) openOrCreateArchive(ctx context.Context) (*archive, error) {
-	m := c.currentMap()
+	m := c.Map()
 	stranger, err := c.location.stranger(ctx)
 	if err == nil && stranger == "" {
 		made := label{Kind: archiveKind, Format: archiveFormat, ID: rand.Uint64(), Cluster: m.Cluster, Partitions: len(m.Partitions), First: 1}
@@ -169,15 +169,15 @@ func (a *archiver) resume(ctx context.Context) (err error) {
 	if a.cutAt, a.resumedAfter = time.Now(), a.last.Number; a.last.Cut != 0 {
 		a.cutAt = a.cutAt.Add(-time.Duration(max(a.clock.now()-a.last.Instant, 0)) * time.Millisecond)
 	}
-	a.tracks, a.cutter = make([]track, a.Partitions), cutter{partitions: a.Partitions, hold: usualHold}
-	a.follower = a.cluster.newFollower(func(p int) sink { return &a.tracks[p] })
-	a.follower.full = func() bool { return a.waitingBytes.Load() >= waitingLimit }
+	a.tracks = make([]track, a.Partitions)
+	a.follower = tap.NewFollower(a.cluster, func(p int) tap.Sink { return &a.tracks[p] })
+	a.follower.Full = func() bool { return a.waitingBytes.Load() >= waitingLimit }
 	for p := range a.tracks {
 		a.tracks[p].waitingBytes = &a.waitingBytes
 		a.tracks[p].resume(a.stored[p])
 	}
 	if a.followed = a.last.Map; a.last.Number == 0 {
-		a.followed = a.cluster.currentMap().Stamp()
+		a.followed = a.cluster.Map().Stamp()
 	}
 	a.checkHistory()
 	return nil
@@ -186,7 +186,7 @@ func (a *archiver) resume(ctx context.Context) (err error) {
 // checkHistory starts every chain over, unless the cluster is known to have gone on from the map that they follow.
 // One that went back to old folders may have other entries at the same positions, or never reach them.
 func (a *archiver) checkHistory() {
-	m := a.cluster.currentMap()
+	m := a.cluster.Map()
 	if a.followed == (clustermap.Stamp{}) || !m.History().Remembers(a.followed) {
 		a.Progress("the cluster's history may not be the one that was archived last, so every partition is copied again")
 		for p := range a.tracks {
@@ -215,7 +215,7 @@ func (a *archiver) takeCuts(ctx context.Context) error {
 		a.checkHistory()
 		taken, err := a.tryCut(ctx)
 		if err != nil {
-			a.follower.goal.Store(nil)
+			a.follower.SetGoal(nil)
 			next = time.Now().Add(retryPause/2 + rand.N(retryPause))
 		}
 		if err != nil && ctx.Err() == nil && time.Since(a.cutAt) >= shortestGap && !errors.Is(err, errNotReady) {
@@ -264,23 +264,25 @@ func (a *archiver) tryCut(ctx context.Context) (takenCut, error) {
 	if len(a.missingBases()) > 0 || !a.clock.isSet() {
 		return takenCut{}, errNotReady
 	}
-	isFirst := a.cutter.surveyed == nil
 	surveying, cancel := context.WithTimeout(ctx, surveyPatience)
 	defer cancel()
-	primaries, err := a.cutter.survey(surveying, a.links.current(a.cluster))
+	knowsBusiest, err := a.cutter.Survey(surveying)
 	if err != nil {
 		return takenCut{}, err
 	}
-	if isFirst {
-		return takenCut{}, errNotReady // it takes two to find the busiest node
+	if !knowsBusiest {
+		return takenCut{}, errNotReady
 	}
 	taken := takenCut{began: time.Now()}
-	if taken.ends, err = a.cutter.takeSparingly(ctx, primaries); err != nil {
+	if taken.ends, err = a.cutter.Take(ctx); err != nil {
 		return takenCut{}, err
 	}
-	taken.label, taken.delivered = a.clock.now()+1, a.links.collectDelivered()
-	a.follower.goal.Store(new(taken.ends))
-	if err := a.follower.await(ctx, taken.ends, cutPatience); err != nil {
+	taken.label = a.clock.now() + 1
+	if names, isKnown := a.cutter.Delivered(); isKnown {
+		taken.delivered = &deliveredPops{names}
+	}
+	a.follower.SetGoal(taken.ends)
+	if err := await(ctx, a.follower, func(p int) *tail { return &a.tracks[p].tail }, taken.ends, cutPatience); err != nil {
 		return takenCut{}, err
 	}
 	return taken, nil
@@ -292,8 +294,8 @@ func (a *archiver) checkpointInterval() time.Duration {
 
 // writeSegment stores the entries up to a cut, or all that wait if there is none.
 func (a *archiver) writeSegment(ctx context.Context, taken takenCut) error {
-	h, m := *a.last, a.cluster.currentMap()
-	h.Archive, h.Number, h.Writer, h.Rows = a.ID, h.Number+1, a.follower.reader, nil
+	h, m := *a.last, a.cluster.Map()
+	h.Archive, h.Number, h.Writer, h.Rows = a.ID, h.Number+1, a.follower.Reader, nil
 	h.NodeMemory, h.IDRetention, h.Map, h.Delivered = roomiestPartition(m), m.IDRetention, a.followed, taken.delivered
 	if time.Since(a.checkpointedAt) >= a.checkpointInterval() || h.Checkpoint < a.firstSound() {
 		h.Checkpoint, a.checkpointedAt = h.Number, time.Now()

@@ -12,6 +12,7 @@ import (
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/tap"
 )
 
 // reportInterval is not a cut's, or every report could come just before a cut and overstate the lag.
@@ -19,15 +20,15 @@ const reportInterval = 700 * time.Millisecond
 
 // report tells every node how far the archive is. The node keeps its logs from there, and shows the lag.
 func (a *archiver) report(ctx context.Context) error {
-	return a.cluster.withEveryNode(ctx, func(ctx context.Context, id clustermap.NodeID, link *primaryClient) error {
+	return tap.WithEveryNode(ctx, a.cluster, func(ctx context.Context, id clustermap.NodeID, link *tap.Links) error {
 		for ok := true; ok; ok = sleep(ctx, reportInterval) {
-			m := a.cluster.currentMap()
+			m := a.cluster.Map()
 			if m.Node(id).Removed {
 				continue
 			}
 			asked := time.Now()
-			if reply, err := link.exchange(ctx, m.Cluster, m.Node(id).PeerAddr, a.reportFor(m, id), nil); err != nil {
-				link.close()
+			if reply, err := link.Exchange(ctx, a.cluster, m.Node(id).PeerAddr, a.reportFor(m, id), nil); err != nil {
+				link.Close()
 			} else {
 				a.clock.hear(reply.Number, asked)
 			}
@@ -45,7 +46,7 @@ func (a *archiver) reportFor(m *clustermap.Map, id clustermap.NodeID) transfer.R
 		report.Restorable = control.Period{From: a.oldest, To: a.last.Instant}
 	}
 	a.mutex.Unlock()
-	after := positionsOn(m, id, func(p int) (clustermap.Position, bool) { return stored[p].End, stored[p].Base != nil })
+	after := tap.PositionsOn(m, id, func(p int) (clustermap.Position, bool) { return stored[p].End, stored[p].Base != nil })
 	return transfer.Request{Verb: transfer.VerbArchived, Reader: a.ID, Archive: report, After: after}
 }
 
@@ -66,22 +67,22 @@ func Forget(ctx context.Context, options Options) error {
 // forgetReader ends a reader's leases on the logs.
 func (c *cluster) forgetReader(ctx context.Context, id uint64) error {
 	return c.tellEveryNode(ctx, func(m *clustermap.Map, node clustermap.NodeID) transfer.Request {
-		all := positionsOn(m, node, func(int) (clustermap.Position, bool) { return clustermap.Position{}, true })
+		all := tap.PositionsOn(m, node, func(int) (clustermap.Position, bool) { return clustermap.Position{}, true })
 		return transfer.Request{Verb: transfer.VerbArchived, Reader: id, After: all}
 	})
 }
 
 func (c *cluster) tellEveryNode(ctx context.Context, request func(*clustermap.Map, clustermap.NodeID) transfer.Request) error {
 	var nodes errgroup.Group
-	m := c.currentMap()
+	m := c.Map()
 	for _, node := range m.Nodes {
 		if node.Removed || node.Down {
 			continue
 		}
 		nodes.Go(func() error {
-			link := primaryClient{cluster: c}
-			defer link.close()
-			if _, err := link.exchange(ctx, m.Cluster, node.PeerAddr, request(m, node.ID), nil); err != nil {
+			var link tap.Links
+			defer link.Close()
+			if _, err := link.Exchange(ctx, c, node.PeerAddr, request(m, node.ID), nil); err != nil {
 				return fmt.Errorf("%s: %w", node.Name, err)
 			}
 			return nil

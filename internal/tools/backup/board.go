@@ -47,7 +47,7 @@ func onBoard(name string) string { return boardDir + "/" + name }
 
 // joinBoard begins a backup in a location that has been claimed, or joins the one that is there.
 func (c *cluster) joinBoard(ctx context.Context) (*board, error) {
-	b := &board{Options: c.Options, plan: fmt.Sprint(planPrefix, uint64(c.currentMap().Cluster), "-", c.Share.Of), heard: map[int]time.Time{}}
+	b := &board{Options: c.Options, plan: fmt.Sprint(planPrefix, uint64(c.Map().Cluster), "-", c.Share.Of), heard: map[int]time.Time{}}
 	// This comes first, since another share makes its files only after the plan.
 	stranger, err := b.location.stranger(ctx, claimFile, boardDir)
 	if err != nil {

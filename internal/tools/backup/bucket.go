@@ -24,6 +24,8 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"golang.org/x/time/rate"
+
+	"lanternfall.example/tallow/internal/tap"
 )
 
 // BucketScheme starts the name of a location in S3, as in s3://bucket/prefix.
@@ -276,7 +278,7 @@ func (d *download) Read(buffer []byte) (count int, err error) {
 		return cmp.Or(err, d.Close())
 	})
 	if err != nil {
-		return 0, finalError{err}
+		return 0, tap.Final(err)
 	}
 	return count, nil
 }
@@ -308,7 +310,7 @@ const bucketSilence = 30 * time.Second
 
 // dial makes connections that notice a server that hangs, which HTTP's own timeouts do not within a body.
 func (b *bucket) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: silenceTimeout}).DialContext(ctx, network, address)
+	conn, err := (&net.Dialer{Timeout: tap.SilenceTimeout}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

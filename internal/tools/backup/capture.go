@@ -15,6 +15,7 @@ import (
 	"lanternfall.example/tallow/internal/base/folders"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/tap"
 )
 
 const (
@@ -29,21 +30,20 @@ const (
 // A capture gathers from a running cluster what one share of a backup of one instant is made from.
 type capture struct {
 	*taker
-	follower *follower
-	cutter   cutter
-	links    cutLinks
+	follower *tap.Follower
+	cutter   *tap.Cutter
 }
 
 func (t *taker) newCapture() *capture {
-	f := t.cluster.newFollower(func(p int) sink { return &t.spools[p] })
-	f.reader, f.lease = t.journal.holder, t.ResumeWithin
-	return &capture{taker: t, follower: f, cutter: cutter{partitions: len(t.spools), hold: usualHold}, links: cutLinks{}}
+	f := tap.NewFollower(t.cluster, func(p int) tap.Sink { return &t.spools[p] })
+	f.Reader, f.Lease = t.journal.holder, t.ResumeWithin
+	return &capture{taker: t, follower: f, cutter: tap.NewCutter(t.cluster)}
 }
 
 // gather returns once all shares' spools reach one cut. It then needs no more of the cluster.
 func (c *capture) gather(ctx context.Context, from round) (votes []vote, err error) {
-	defer c.links.close()
-	err = alongside(ctx, c.follower.run, func(ctx context.Context) (err error) {
+	defer c.cutter.Close()
+	err = alongside(ctx, c.follower.Run, func(ctx context.Context) (err error) {
 		votes, err = c.agree(ctx, from)
 		return err
 	})
@@ -66,7 +66,7 @@ func (c *capture) makeDurable(ctx context.Context) error {
 // lacking returns the partitions that need a base, shuffled.
 func (c *capture) lacking() (partitions []int) {
 	for _, p := range c.own() {
-		if _, open := c.spools[p].end(); !open {
+		if _, open := c.spools[p].Last(); !open {
 			partitions = append(partitions, p)
 		}
 	}
@@ -86,7 +86,7 @@ func (c *capture) takeBases(ctx context.Context, partitions []int) error {
 			if base.taken++; base.taken > maxBases {
 				return fmt.Errorf("the log of partition %d was lost before it could be read, time after time; give the nodes more free disk, or this command a faster link", p)
 			}
-			request := transfer.Request{Verb: transfer.VerbBase, Partition: clustermap.PartitionID(p), Reader: c.follower.reader}
+			request := transfer.Request{Verb: transfer.VerbBase, Partition: clustermap.PartitionID(p), Reader: c.follower.Reader}
 			if err := base.fetch(ctx, &primaries, request, entries.begin, compressor, meter); err != nil {
 				return err
 			}
@@ -121,7 +121,7 @@ func (c *capture) takeCut(ctx context.Context) (vote, error) {
 	for len(c.lacking()) == 0 {
 		taken, err := c.tryCut(ctx)
 		switch failing := time.Since(began); {
-		case err == nil, isFinal(err):
+		case err == nil, tap.IsFinal(err):
 			return taken, err
 		case ctx.Err() != nil:
 			return vote{}, ctx.Err()
@@ -136,16 +136,15 @@ func (c *capture) takeCut(ctx context.Context) (vote, error) {
 }
 
 func (c *capture) tryCut(ctx context.Context) (vote, error) {
-	if _, err := c.cutter.survey(ctx, c.links.current(c.cluster)); err != nil {
+	if _, err := c.cutter.Survey(ctx); err != nil {
 		return vote{}, err
 	}
 	sleep(ctx, surveyInterval)
-	primaries, err := c.cutter.survey(ctx, c.links.current(c.cluster))
-	if err != nil {
+	if _, err := c.cutter.Survey(ctx); err != nil {
 		return vote{}, err
 	}
 	began := time.Now() // which is only a label
-	ends, err := c.cutter.takeSparingly(ctx, primaries)
+	ends, err := c.cutter.Take(ctx)
 	if err == nil {
 		err = c.awaitOwn(ctx, ends)
 	}
@@ -161,7 +160,7 @@ func (c *capture) awaitOwn(ctx context.Context, all cut) error {
 	for _, p := range c.own() {
 		ends[p] = all[p]
 	}
-	return c.follower.await(ctx, ends, c.Patience)
+	return await(ctx, c.follower, func(p int) *tail { return &c.spools[p].tail }, ends, c.Patience)
 }
 
 // alongside runs helper for as long as work takes. An error of either stops both.

@@ -7,18 +7,19 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/exec/transfer"
+	"lanternfall.example/tallow/internal/tap"
 )
 
 // askTime returns the cluster's time in Unix milliseconds, or 0 if no node tells it.
 func (c *cluster) askTime(ctx context.Context) int64 {
-	m, link := c.currentMap(), primaryClient{cluster: c}
-	defer link.close()
+	m, link := c.Map(), new(tap.Links)
+	defer link.Close()
 	noArchive := transfer.Request{Verb: transfer.VerbArchived, Reader: rand.Uint64()}
 	for _, node := range m.Nodes {
 		if node.Removed || node.Down {
 			continue
 		}
-		if reply, err := link.exchange(ctx, m.Cluster, node.PeerAddr, noArchive, nil); err == nil && reply.Number > 0 {
+		if reply, err := link.Exchange(ctx, c, node.PeerAddr, noArchive, nil); err == nil && reply.Number > 0 {
 			return reply.Number
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/repl/peer"
 	"lanternfall.example/tallow/internal/tools/admin"
 )
 
@@ -40,7 +41,7 @@ func (o Options) openCluster(ctx context.Context) (*cluster, error) {
 		return found, found.CheckCreated()
 	})
 	if err == nil {
-		err = c.currentMap().CheckServable()
+		err = c.Map().CheckServable()
 	}
 	if err != nil {
 		c.close()
@@ -59,7 +60,11 @@ func (o Options) locateAndOpen(ctx context.Context) (*cluster, error) {
 
 func (c *cluster) close() { c.controllers.Close() }
 
-func (c *cluster) currentMap() *clustermap.Map {
+// Caller implements [tap.Cluster].
+func (c *cluster) Caller() (string, peer.Credentials) { return "backup or restore", c.Credentials }
+
+// Map implements [tap.Cluster].
+func (c *cluster) Map() *clustermap.Map {
 	c.knownMutex.Lock()
 	defer c.knownMutex.Unlock()
 	return c.known
@@ -75,8 +80,8 @@ func (c *cluster) refresh(ctx context.Context, since time.Time) error {
 	return c.adopt(c.controllers.Fetch(ctx))
 }
 
-// keepUp is refresh for work that goes on without controllers, by the old map as the best guess.
-func (c *cluster) keepUp(ctx context.Context, since time.Time) error {
+// KeepUp is refresh for work that goes on without controllers, by the old map as the best guess.
+func (c *cluster) KeepUp(ctx context.Context, since time.Time) error {
 	if err := c.refresh(ctx, since); errors.Is(err, admin.ErrOtherHistory) {
 		return err
 	}

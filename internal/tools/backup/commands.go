@@ -24,7 +24,7 @@ func newCommand(spec *command.Spec, key []byte, rest ...[]byte) command.Command 
 }
 
 func (c *cluster) partitionOf(key []byte) clustermap.PartitionID {
-	return clustermap.SlotOf(key).Partition(len(c.currentMap().Partitions))
+	return clustermap.SlotOf(key).Partition(len(c.Map().Partitions))
 }
 
 // run sends commands of one partition, perhaps more than once, and reports which replies were not zero.

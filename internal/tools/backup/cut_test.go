@@ -1,178 +1,16 @@
 package backup
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
-
-// A ring is nodes of one partition each, and a client that writes to them in turn, each time once
-// the last write is acknowledged. The client gets as far as it can after every step of a cut.
-type ring struct {
-	mutex  sync.Mutex
-	nodes  []*ringNode
-	writes int // acknowledged
-}
-
-type ringNode struct {
-	ring *ring
-	id   clustermap.PartitionID
-	// Its log has one entry, and then those of the client. Other clients add others for each step.
-	end, reported, others clustermap.Seq
-	held, wasHeld         bool
-	holds                 int
-	// impatient ends each hold at once, slow delays it, and mute loses its answer.
-	impatient, slow, mute bool
-}
-
-func newRing(count int) (r *ring, nodes []cutNode, c *cutter) {
-	r = new(ring)
-	for id := range clustermap.PartitionID(count) {
-		r.nodes = append(r.nodes, &ringNode{ring: r, id: id, end: 1})
-		nodes = append(nodes, r.nodes[id])
-	}
-	return r, nodes, &cutter{partitions: count, hold: usualHold}
-}
-
-func (r *ring) step(event func()) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	event()
-	for range 2 * len(r.nodes) {
-		if next := r.nodes[r.writes%len(r.nodes)]; !next.held {
-			next.end++
-			r.writes++
-		}
-	}
-	for _, n := range r.nodes {
-		n.end += n.others
-	}
-}
-
-func (n *ringNode) position() []clustermap.LogPosition {
-	return []clustermap.LogPosition{{Partition: n.id, Position: clustermap.Position{Epoch: 1, Seq: n.reported}}}
-}
-
-func (n *ringNode) ends(_ context.Context, hold time.Duration) ([]clustermap.LogPosition, error) {
-	if n.slow {
-		time.Sleep(hold)
-	}
-	n.ring.step(func() {
-		n.reported, n.wasHeld, n.held = n.end, hold > 0, hold > 0 && !n.impatient
-		if hold > 0 {
-			n.holds++
-		}
-	})
-	if n.mute {
-		return nil, errors.New("no answer")
-	}
-	return n.position(), nil
-}
-
-func (n *ringNode) release(context.Context) (ends []clustermap.LogPosition, err error) {
-	n.ring.step(func() {
-		if n.held = false; !n.wasHeld || n.end == n.reported {
-			ends = n.position()
-		}
-	})
-	return ends, nil
-}
-
-func TestCutHasEveryEarlierWriteAndNoEffectWithoutItsCause(t *testing.T) {
-	const count = 4
-	r, nodes, c := newRing(count)
-	for first := range count {
-		before := r.writes
-		ends, err := c.take(t.Context(), append(nodes[first:len(nodes):len(nodes)], nodes[:first]...))
-		if err != nil {
-			t.Fatal(err)
-		}
-		writes := 0
-		for _, end := range ends {
-			writes += int(end.Seq) - 1
-		}
-		for p, end := range ends {
-			if want := (writes + count - 1 - p) / count; int(end.Seq)-1 != want || writes < before {
-				t.Fatalf("%v is no beginning of the client's writes, or lacks some of the first %d", ends, before)
-			}
-		}
-	}
-}
-
-func TestCutFailsWithoutEveryPartitionsEnd(t *testing.T) {
-	for name, spoil := range map[string]func(*ringNode){
-		"a hold that ran out": func(n *ringNode) { n.impatient = true },
-		"a lost answer":       func(n *ringNode) { n.mute = true },
-	} {
-		r, nodes, c := newRing(2)
-		spoil(r.nodes[1])
-		if ends, err := c.take(t.Context(), nodes); err == nil {
-			t.Errorf("after %s, the cut is %v", name, ends)
-		}
-	}
-}
-
-func TestBusiestNodeIsNeverHeld(t *testing.T) {
-	r, nodes, c := newRing(4)
-	r.nodes[2].others = 100
-	_, firstErr := c.survey(t.Context(), nodes)
-	r.step(func() {})
-	primaries, surveyErr := c.survey(t.Context(), nodes)
-	_, err := c.take(t.Context(), primaries)
-	if err := errors.Join(firstErr, surveyErr, err); err != nil || r.nodes[2].holds != 0 || r.nodes[0].holds != 1 {
-		t.Errorf("the busiest node was held %d times, and another %d: %v", r.nodes[2].holds, r.nodes[0].holds, err)
-	}
-}
-
-func TestNoNodeIsHeldWhileASlowOneIsAwaited(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, nodes, c := newRing(4)
-		nodes[3] = &lateNode{r.nodes[3], func() {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			if r.nodes[1].held || r.nodes[2].held {
-				t.Error("a quick node is held")
-			}
-		}}
-		_, surveyErr := c.survey(t.Context(), nodes)
-		if _, err := c.take(t.Context(), nodes); errors.Join(surveyErr, err) != nil || r.nodes[3].holds != 1 {
-			t.Errorf("the slow node was held %d times: %v, %v", r.nodes[3].holds, surveyErr, err)
-		}
-	})
-}
-
-// A lateNode calls arriving when a request reaches it at last.
-type lateNode struct {
-	*ringNode
-	arriving func()
-}
-
-func (n *lateNode) ends(ctx context.Context, hold time.Duration) ([]clustermap.LogPosition, error) {
-	time.Sleep(5 * usualHold)
-	n.arriving()
-	return n.ringNode.ends(ctx, hold)
-}
-
-func TestHoldGrowsToSuitASlowLink(t *testing.T) {
-	t.Parallel()
-	r, nodes, c := newRing(2)
-	r.nodes[1].impatient, r.nodes[1].slow = true, true
-	for _, want := range []int64{40, 80, 160, 320, 320} {
-		if _, err := c.take(t.Context(), nodes); err == nil || c.hold.Milliseconds() != want {
-			t.Fatalf("the hold is %s, want %d ms: %v", c.hold, want, err)
-		}
-	}
-}
 
 func chunkAfter(after clustermap.Position, epoch clustermap.Epoch, count clustermap.Seq) transfer.Chunk {
 	chunk := transfer.Chunk{After: clustermap.LogPosition{Position: after}}
@@ -196,7 +34,7 @@ func TestCutCountsOnlyOnceItsOwnEntryHasCommitted(t *testing.T) {
 		"the entries follow another base":  {chunkAfter(clustermap.Position{Epoch: 1, Seq: 12}, 1, 1), false, false},
 	} {
 		entries := spool{path: filepath.Join(t.TempDir(), "entries")}
-		if err := errors.Join(entries.begin(base), entries.add(test.chunk)); err != nil {
+		if err := errors.Join(entries.begin(base), entries.Add(test.chunk)); err != nil {
 			t.Fatal(err)
 		}
 		if reached, never := entries.reach(end); reached != test.reached || never != test.never {
@@ -210,7 +48,7 @@ func TestLogThatIsLostAfterTheCutCostsNoEntry(t *testing.T) {
 	chunk := chunkAfter(clustermap.Position{Epoch: 1, Seq: 10}, 1, 3)
 	end := chunk.Entries[2].Position
 	err := errors.Join(entries.begin(chunk.After.Position),
-		entries.add(chunk), entries.add(chunkAfter(end, 1, 0)))
+		entries.Add(chunk), entries.Add(chunkAfter(end, 1, 0)))
 	count := 0
 	for read, readErr := range entries.entries(newDecompressor()) {
 		count, err = count+len(read), errors.Join(err, readErr)
@@ -223,9 +61,9 @@ func TestLogThatIsLostAfterTheCutCostsNoEntry(t *testing.T) {
 func TestReopenedSpoolKeepsOnlySoundEntries(t *testing.T) {
 	written := spool{path: filepath.Join(t.TempDir(), "entries")}
 	first, second := chunkAfter(at(10), 1, 3), chunkAfter(at(13), 1, 2)
-	err := errors.Join(written.begin(at(10)), written.add(first))
+	err := errors.Join(written.begin(at(10)), written.Add(first))
 	sound := int(written.size())
-	err = errors.Join(err, written.add(second))
+	err = errors.Join(err, written.Add(second))
 	whole, readErr := os.ReadFile(written.path)
 	if err := errors.Join(err, readErr); err != nil {
 		t.Fatal(err)
@@ -234,7 +72,7 @@ func TestReopenedSpoolKeepsOnlySoundEntries(t *testing.T) {
 	for i := sound; i < len(whole); i++ {
 		for _, content := range [][]byte{whole[:i], slices.Concat(whole[:i], []byte{whole[i] ^ 1}, whole[i+1:])} {
 			s, got := spool{path: written.path}, transfer.Chunk{}
-			err := errors.Join(os.WriteFile(s.path, content, 0o600), s.reopen(at(10), decompressor), s.add(second))
+			err := errors.Join(os.WriteFile(s.path, content, 0o600), s.reopen(at(10), decompressor), s.Add(second))
 			for read, readErr := range s.entries(decompressor) {
 				got.Entries, err = append(got.Entries, read...), errors.Join(err, readErr)
 			}

@@ -16,6 +16,7 @@ import (
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/tap"
 )
 
 const partitionPrefix = "partition-"
@@ -96,7 +97,7 @@ func (w *fileWriter) rewind() (err error) {
 // bytes to sum. A failure of the local disk is final.
 func (w *fileWriter) compress(sum io.Writer, fill func(io.Writer) error) (size int64, err error) {
 	if err := w.rewind(); err != nil {
-		return 0, finalError{err}
+		return 0, tap.Final(err)
 	}
 	w.compressor.Reset(io.MultiWriter(w.disk, sum))
 	if err = fill(w.compressor); err == nil {
@@ -106,7 +107,7 @@ func (w *fileWriter) compress(sum io.Writer, fill func(io.Writer) error) (size i
 		size, err = w.disk.Seek(0, io.SeekCurrent)
 	}
 	if isLocal(err) {
-		err = finalError{err}
+		err = tap.Final(err)
 	}
 	return size, err
 }
@@ -159,7 +160,7 @@ func (r *fileReader) read(ctx context.Context, p clustermap.PartitionID, visitor
 		_, err = io.Copy(io.Discard, stored)
 	}
 	switch {
-	case isFinal(err):
+	case tap.IsFinal(err):
 		return err
 	case ctx.Err() != nil:
 		return ctx.Err()

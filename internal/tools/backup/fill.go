@@ -12,6 +12,7 @@ import (
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/tap"
 )
 
 const (
@@ -69,9 +70,9 @@ func emptyBatch(place transfer.Place) []byte {
 
 func (r *restorer) fillAll(ctx context.Context, attempt uint64) error {
 	c, manifest, all := r.cluster, r.manifest, r.spans
-	room := smallestMemory(c.currentMap()) / inFlightShare
+	room := smallestMemory(c.Map()) / inFlightShare
 	inFlight := semaphore.NewWeighted(room)
-	partitions, meter := len(c.currentMap().Partitions), c.newMeter("restoring", 0)
+	partitions, meter := len(c.Map().Partitions), c.newMeter("restoring", 0)
 	for _, s := range all {
 		meter.total += s.end - s.first
 	}
@@ -183,7 +184,7 @@ func (d *dealer) endBatch(t *target, last bool) error {
 	}
 	share := min(int64(t.readyBytes*max(d.primaries.cluster.Share.Of, 1)), d.room) // the other shares send as much
 	if err := d.inFlight.Acquire(d.ctx, share); err != nil {
-		return finalError{err}
+		return tap.Final(err)
 	}
 	defer d.inFlight.Release(share)
 	_, err := d.primaries.deliver(d.ctx, transfer.Request{Verb: transfer.VerbFill, Partition: t.id, Batches: t.ready}, nil)

@@ -13,6 +13,7 @@ import (
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/tap"
 )
 
 // KeyOptions configure RestoreKeys.
@@ -111,7 +112,7 @@ func (r *keyRestore) rename(key *values.KeyInfo) (chosen bool, err error) {
 	case !r.has(key.Name) || transfer.IsDraft(string(key.Name)):
 		return false, nil
 	case len(r.prefix)+len(key.Name) > command.MaxKeyBytes:
-		return false, finalError{fmt.Errorf("with the prefix, the name of %.80q is over %d bytes", key.Name, command.MaxKeyBytes)}
+		return false, tap.Final(fmt.Errorf("with the prefix, the name of %.80q is over %d bytes", key.Name, command.MaxKeyBytes))
 	}
 	key.Name = slices.Concat(r.prefix, key.Name)
 	return true, nil

@@ -14,6 +14,7 @@ import (
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/tap"
 )
 
 const (
@@ -31,7 +32,7 @@ func (keysOnly) Forgotten(idtable.Span) error { return nil }
 
 func (k keysOnly) Element(element values.Element) error {
 	if k.batch != nil && k.key.Type == values.TypeHash && bytes.Equal(element.Member, transfer.UnfinishedField) {
-		return finalError{fmt.Errorf("%.80q has the field %q, which --match needs for itself; restore the whole backup instead", k.key.Name, element.Member)}
+		return tap.Final(fmt.Errorf("%.80q has the field %q, which --match needs for itself; restore the whole backup instead", k.key.Name, element.Member))
 	}
 	return k.packer.Element(element)
 }
@@ -159,7 +160,7 @@ func (w *keyWriter) finishDraft() error {
 		return nil
 	}
 	if at := w.packer.goneAt(); at == 0 || at > w.restore.askTime(w.ctx) {
-		return finalError{fmt.Errorf("the unfinished copy of %.80q has expired, or was deleted", w.name)}
+		return tap.Final(fmt.Errorf("the unfinished copy of %.80q has expired, or was deleted", w.name))
 	}
 	w.restore.countLapsed(placed)
 	return nil
@@ -180,7 +181,7 @@ func (w *keyWriter) discardDraft() {
 	if w.pieces == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.ctx), dialTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.ctx), tap.DialTimeout)
 	defer cancel()
 	var names [][]byte
 	for pieces := max(w.pieces-piecesAtOnce, 1); pieces <= w.pieces; pieces++ {

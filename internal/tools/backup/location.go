@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"lanternfall.example/tallow/internal/tap"
 )
 
 // claimFile is in a location until its backup is finished.
@@ -100,7 +102,7 @@ func (o Options) claim(ctx context.Context) error {
 	// Another backup may have come and gone since the location was last looked at.
 	err := o.checkUnused(ctx, claimFile)
 	if err != nil {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), silenceTimeout)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tap.SilenceTimeout)
 		defer cancel()
 		_ = o.location.remove(ctx, claimFile) // a restore ignores one that is left
 	}

@@ -15,6 +15,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/peer"
 	"lanternfall.example/tallow/internal/sys/openfiles"
+	"lanternfall.example/tallow/internal/tap"
 )
 
 // clientOfWillingNode reaches a node that agrees to every request, and shows it to seen.
@@ -84,7 +85,7 @@ func TestNoRequestGoesToAnAddressThatTheControllersHaveNotConfirmed(t *testing.T
 	t.Parallel()
 	c := clientOfWillingNode(t, time.Millisecond, func([]byte) { t.Error("a node of the original cluster was asked") })
 	c.cluster.known.RollCall.Absent = []clustermap.Absence{{Node: 1}}
-	if _, err := c.deliver(t.Context(), transfer.Request{Verb: transfer.VerbBase}, nil); err == nil || !strings.Contains(err.Error(), errUnconfirmed.Error()) {
+	if _, err := c.deliver(t.Context(), transfer.Request{Verb: transfer.VerbBase}, nil); err == nil || !strings.Contains(err.Error(), tap.ErrUnconfirmed.Error()) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -110,7 +110,7 @@ func Restore(ctx context.Context, options Options) (*Restored, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.homes, err = findHomes(found.largest, r.manifest, c.currentMap()); err != nil {
+	if r.homes, err = findHomes(found.largest, r.manifest, c.Map()); err != nil {
 		return nil, err
 	}
 	result := &Restored{Manifest: r.manifest, InPart: len(files) < len(r.manifest.Partitions)}
@@ -121,7 +121,7 @@ func Restore(ctx context.Context, options Options) (*Restored, error) {
 
 // chooseFiles refuses a cluster that is in use before any time goes into them.
 func (r *restorer) chooseFiles(ctx context.Context) (files []int, err error) {
-	if err := cmp.Or(r.checkUnusedOrClosed(ctx), r.checkNoRival(ctx, r.currentMap())); err != nil {
+	if err := cmp.Or(r.checkUnusedOrClosed(ctx), r.checkNoRival(ctx, r.Map())); err != nil {
 		return nil, err
 	}
 	r.spans, err = r.spansLeft(ctx, r.manifest)
@@ -151,11 +151,11 @@ func (r *restorer) checkNoRival(ctx context.Context, m *clustermap.Map) error {
 
 // checkUnusedOrClosed also brings the map up to date.
 func (c *cluster) checkUnusedOrClosed(ctx context.Context) error {
-	if err := c.askControllers(ctx, c.controllers.Fetch); err != nil || c.currentMap().Restore.UnderWay() {
+	if err := c.askControllers(ctx, c.controllers.Fetch); err != nil || c.Map().Restore.UnderWay() {
 		return err
 	}
 	err := c.checkEmpty(ctx)
-	if err != nil && c.refresh(ctx, time.Now()) == nil && c.currentMap().Restore.UnderWay() {
+	if err != nil && c.refresh(ctx, time.Now()) == nil && c.Map().Restore.UnderWay() {
 		return nil // the keys are another run's
 	}
 	return err
@@ -168,7 +168,7 @@ func Abandon(ctx context.Context, options Options) error {
 		return err
 	}
 	defer c.close()
-	earlier := c.currentMap().Restore
+	earlier := c.Map().Restore
 	switch {
 	case !earlier.UnderWay():
 		return errors.New("the cluster has no unfinished restore")
@@ -176,7 +176,7 @@ func Abandon(ctx context.Context, options Options) error {
 		return c.open(ctx, earlier)
 	}
 	r := &restorer{cluster: c, manifest: &Manifest{}, abandons: true}
-	restore, err := r.closeCluster(ctx, c.currentMap())
+	restore, err := r.closeCluster(ctx, c.Map())
 	if err == nil {
 		_, err = r.fillAndOpen(ctx, restore)
 	}
@@ -191,7 +191,7 @@ func (r *restorer) restore(ctx context.Context) (left int, err error) {
 		return 0, err
 	}
 	for {
-		before := r.currentMap()
+		before := r.Map()
 		if err := r.checkNoRival(ctx, before); err != nil {
 			return 0, err
 		}
@@ -199,7 +199,7 @@ func (r *restorer) restore(ctx context.Context) (left int, err error) {
 		if err == nil {
 			return r.fillAndOpen(ctx, restore)
 		}
-		now := r.currentMap()
+		now := r.Map()
 		if overtakenByAlly := now.Restore != before.Restore && r.manifest.canJoin(now); !overtakenByAlly || !errors.Is(err, failover.ErrSuperseded) {
 			return 0, cmp.Or(r.checkNoRival(ctx, now), err)
 		}
@@ -248,7 +248,7 @@ func (r *restorer) fillAndOpen(ctx context.Context, restore clustermap.Restore) 
 	if err := r.askControllers(ctx, r.controllers.Fetch); err != nil {
 		return 0, r.unfinished(restore, err)
 	}
-	switch now, left := r.currentMap().Restore, unfilled(filled); {
+	switch now, left := r.Map().Restore, unfilled(filled); {
 	case now.Ended == restore.Attempt: // by another run
 		return 0, r.awaitServing(ctx)
 	case now.Attempt != restore.Attempt, left > 0 && r.Share.Of == 0:
@@ -269,7 +269,7 @@ func (r *restorer) loadScriptsAndOpen(ctx context.Context, restore clustermap.Re
 
 // unfinished adds the ways out to an error that leaves the cluster closed by this run.
 func (c *cluster) unfinished(restore clustermap.Restore, err error) error {
-	if c.currentMap().Restore.Attempt != restore.Attempt {
+	if c.Map().Restore.Attempt != restore.Attempt {
 		return err
 	}
 	return fmt.Errorf("%w; the restore is unfinished, and clients get LOADING until you run it again, or run `tallow restore --abandon`", err)
@@ -284,7 +284,7 @@ func (c *cluster) open(ctx context.Context, restore clustermap.Restore) error {
 }
 
 func (c *cluster) awaitServing(ctx context.Context) error {
-	opened := c.currentMap().Version
+	opened := c.Map().Version
 	ctx, cancel := context.WithTimeout(ctx, c.Patience)
 	defer cancel()
 	_, err := c.controllers.Await(ctx, c.Progress, func(view *admin.Cluster) (string, error) {

@@ -36,7 +36,7 @@ func (m *Manifest) canJoin(cluster *clustermap.Map) bool {
 
 // filledPartitions says of each whether the present attempt has completed it.
 func (c *cluster) filledPartitions(ctx context.Context) ([]bool, error) {
-	filled := make([]bool, len(c.currentMap().Partitions))
+	filled := make([]bool, len(c.Map().Partitions))
 	return filled, c.askEach(ctx, transfer.Request{Verb: transfer.VerbPlace}, func(p int, reply transfer.Reply) {
 		filled[p] = uint64(reply.Number) == transfer.Filled
 	})
@@ -44,7 +44,7 @@ func (c *cluster) filledPartitions(ctx context.Context) ([]bool, error) {
 
 // spansLeft returns those of the share that have a partition to fill.
 func (c *cluster) spansLeft(ctx context.Context, manifest *Manifest) (left []span, err error) {
-	m := c.currentMap()
+	m := c.Map()
 	filled := make([]bool, len(m.Partitions))
 	if manifest.canJoin(m) {
 		if filled, err = c.filledPartitions(ctx); err != nil {

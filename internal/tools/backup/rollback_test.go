@@ -15,7 +15,7 @@ import (
 	"lanternfall.example/tallow/internal/tools/admin"
 )
 
-func currentMap(t *testing.T, cluster *testcluster.Cluster) (m *clustermap.Map) {
+func Map(t *testing.T, cluster *testcluster.Cluster) (m *clustermap.Map) {
 	t.Helper()
 	controllers := admin.NewClient(strings.Split(cluster.ControllerList(), ","), peer.Credentials{})
 	defer controllers.Close()
@@ -29,7 +29,7 @@ func currentMap(t *testing.T, cluster *testcluster.Cluster) (m *clustermap.Map) 
 // raiseMapTo changes a user until the map has a version.
 func raiseMapTo(t *testing.T, cluster *testcluster.Cluster, version clustermap.Version) {
 	t.Helper()
-	for at := currentMap(t, cluster).Version; at < version; at = currentMap(t, cluster).Version {
+	for at := Map(t, cluster).Version; at < version; at = Map(t, cluster).Version {
 		askNode(t, cluster.Nodes[0], "ACL", "SETUSER", "counter", "resetkeys", fmt.Sprint("~", at))
 	}
 }
@@ -53,10 +53,10 @@ func followRollback(t *testing.T, overtakes bool) {
 	}
 	cluster.StartAll()
 	cluster.WaitHealthy()
-	raiseMapTo(t, cluster, currentMap(t, cluster).Version+40)
+	raiseMapTo(t, cluster, Map(t, cluster).Version+40)
 	archiver, dir := startArchive(t, cluster)
 	sample.Do(t, sample.Connect(t, cluster), "RPUSH", "story", "given up")
-	before, givenUp := awaitCut(t, cluster), currentMap(t, cluster)
+	before, givenUp := awaitCut(t, cluster), Map(t, cluster)
 
 	archiver.Pause()
 	cluster.KillAll()

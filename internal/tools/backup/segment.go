@@ -15,6 +15,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/tap"
 )
 
 // A segment is the file of an archive that holds about a second of the whole cluster's entries. Numbers are big-endian:
@@ -175,7 +176,7 @@ func (a *archive) missing(name string) error {
 
 // damaged blames a file for an error in reading it, unless that says nothing of its content.
 func (a *archive) damaged(name string, err error) error {
-	if isFinal(err) {
+	if tap.IsFinal(err) {
 		return err
 	}
 	return damageError{fmt.Errorf("%q is damaged: %w", a.location.path(name), err)}

@@ -14,6 +14,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/folders"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/tap"
 )
 
 // A Share is one of several equal parts of a backup or a restore. The zero Share is the whole.
@@ -53,7 +54,7 @@ type taker struct {
 
 // takeShare writes the share's files, going on from wherever its last run stopped, and posts its part of the manifest.
 func (c *cluster) takeShare(ctx context.Context, b *board) error {
-	m, manifest := c.currentMap(), c.newManifest()
+	m, manifest := c.Map(), c.newManifest()
 	gathered, err := c.newMaterial(len(m.Partitions), m.IDRetention)
 	if err != nil {
 		return err
@@ -125,7 +126,7 @@ func (t *taker) adopt(votes []vote) (left []int, err error) {
 
 // releaseLogs only saves the nodes some room, since their leases run out anyway.
 func (t *taker) releaseLogs(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cutTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tap.DialTimeout)
 	defer cancel()
 	_ = t.cluster.forgetReader(ctx, t.journal.holder)
 	return nil

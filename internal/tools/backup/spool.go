@@ -106,7 +106,7 @@ func (s *spool) size() int64 {
 	return s.bytes
 }
 
-func (s *spool) add(chunk transfer.Chunk) error {
+func (s *spool) Add(chunk transfer.Chunk) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.extend(chunk) {

@@ -35,7 +35,7 @@ func Take(ctx context.Context, options Options) (*Taken, error) {
 		return nil, err
 	}
 	defer c.close()
-	switch m := c.currentMap(); {
+	switch m := c.Map(); {
 	case m.Restore.UnderWay():
 		return nil, errors.New("the cluster is being restored, so a backup of it would not be whole")
 	case c.Share.Of > len(m.Partitions):
@@ -45,7 +45,7 @@ func Take(ctx context.Context, options Options) (*Taken, error) {
 }
 
 func (c *cluster) newManifest() *Manifest {
-	m := c.currentMap()
+	m := c.Map()
 	return &Manifest{
 		Kind: manifestKind, Format: folderFormat, Cluster: m.Cluster, Started: time.Now().UTC(),
 		Generation: m.Generation(), NodeMemory: roomiestPartition(m), Partitions: make([]File, len(m.Partitions)),

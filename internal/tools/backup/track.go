@@ -41,7 +41,7 @@ func entryBytes(entries []call.Entry) (bytes int64) {
 	return bytes
 }
 
-func (t *track) add(chunk transfer.Chunk) error {
+func (t *track) Add(chunk transfer.Chunk) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.extend(chunk) {

@@ -35,7 +35,7 @@ func (k *testTrack) beginBase(position clustermap.Position) *renewal {
 }
 
 func (k *testTrack) receive(after, count clustermap.Seq) {
-	if err := k.add(chunkAfter(at(after), 1, count)); err != nil {
+	if err := k.Add(chunkAfter(at(after), 1, count)); err != nil {
 		k.t.Fatal(err)
 	}
 }

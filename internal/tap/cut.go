@@ -1,4 +1,4 @@
-package backup
+package tap
 
 import (
 	"cmp"
@@ -13,7 +13,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// A cut lists where every partition's log ended at one instant. No clock takes part:
+// A Cut lists where every partition's log ended at one instant. No clock takes part:
 //
 //	C1  All nodes but the busiest hold their logs' ends. Once all have answered, the busiest gives its own. That is the instant.
 //	C2  Only then are the others released.
@@ -21,8 +21,8 @@ import (
 //	C4  Each primary is then confirmed, as for a read, or its ends are void.
 //	C5  The cut counts once the entry at each end has committed, in that epoch.
 //
-// This file has C1 and C2, replica.Ends has C3 and C4, and tail.reach has C5.
-type cut []clustermap.Position
+// This file has C1 and C2, replica.Ends has C3 and C4, and each [Sink] has C5.
+type Cut []clustermap.Position
 
 // usualHold is how long a node waits for its release, until that has proved too short.
 const usualHold = 20 * time.Millisecond
@@ -40,7 +40,7 @@ type cutter struct {
 	partitions int
 	hold       time.Duration
 	// surveyed is the latest survey, by which the next one tells how busy each node is.
-	surveyed cut
+	surveyed Cut
 	// delays holds the longest that each node has lately taken to answer.
 	delays map[cutNode]time.Duration
 }
@@ -94,7 +94,7 @@ func (c *cutter) survey(ctx context.Context, nodes []cutNode) (primaries []cutNo
 }
 
 // takeSparingly is take, but after a failure it waits, so that cuts which fail hold writes for only a small part of the time.
-func (c *cutter) takeSparingly(ctx context.Context, primaries []cutNode) (cut, error) {
+func (c *cutter) takeSparingly(ctx context.Context, primaries []cutNode) (Cut, error) {
 	const holdShare = 10
 	began, hold := time.Now(), c.hold
 	ends, err := c.take(ctx, primaries)
@@ -105,7 +105,7 @@ func (c *cutter) takeSparingly(ctx context.Context, primaries []cutNode) (cut, e
 }
 
 // take makes one attempt. The first of the primaries is never held. The result has yet to pass C5.
-func (c *cutter) take(ctx context.Context, primaries []cutNode) (cut, error) {
+func (c *cutter) take(ctx context.Context, primaries []cutNode) (Cut, error) {
 	// Slow nodes are held first, so that the others' writes don't wait for their answers.
 	slow, quick := c.splitByDelay(primaries[1:])
 	held := askAll(slow, func(node cutNode) ([]clustermap.LogPosition, error) { return node.ends(ctx, transfer.LongestHold) })
@@ -157,11 +157,11 @@ func (c *cutter) splitByDelay(nodes []cutNode) (slow, quick []cutNode) {
 }
 
 // merge takes each partition's end from its newest primary, and fails if one has none.
-func (c *cutter) merge(answers []answer) (cut, error) {
-	ends := make(cut, c.partitions)
+func (c *cutter) merge(answers []answer) (Cut, error) {
+	ends := make(Cut, c.partitions)
 	var failure error
 	for _, a := range answers {
-		if a.err != nil && !isFinal(failure) {
+		if a.err != nil && !IsFinal(failure) {
 			failure = a.err
 		}
 		for _, end := range a.ends {

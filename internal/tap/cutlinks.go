@@ -1,0 +1,114 @@
+package tap
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"lanternfall.example/tallow/internal/exec/transfer"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// cutTimeout is longer than a node waits to be confirmed.
+const cutTimeout = 2 * time.Second
+
+// A cutLink is a cutNode that is reached over the network.
+type cutLink struct {
+	cluster Cluster
+	links   Links
+	node    *clustermap.Node
+	// released is the node's last answer to a release, until that is collected.
+	released transfer.Reply
+}
+
+func (l *cutLink) ends(ctx context.Context, hold time.Duration) ([]clustermap.LogPosition, error) {
+	reply, err := l.ask(ctx, transfer.Request{Verb: transfer.VerbEnds, Hold: hold})
+	return reply.Ends, err
+}
+
+func (l *cutLink) release(ctx context.Context) ([]clustermap.LogPosition, error) {
+	reply, err := l.ask(ctx, transfer.Request{Verb: transfer.VerbRelease})
+	l.released = reply
+	return reply.Ends, err
+}
+
+func (l *cutLink) ask(ctx context.Context, request transfer.Request) (transfer.Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, cutTimeout)
+	defer cancel()
+	reply, err := l.links.Exchange(ctx, l.cluster, l.node.PeerAddr, request, nil)
+	if err == nil {
+		err = ctx.Err() // which has closed the link
+	}
+	if err != nil {
+		l.links.Close()
+		return transfer.Reply{}, fmt.Errorf("%s: %w", l.node.Name, err)
+	}
+	return reply, nil
+}
+
+// A Cutter takes the cuts of one cluster, for one goroutine. Its links stay open between them, so that no hold waits for a handshake.
+type Cutter struct {
+	cutter
+	cluster Cluster
+	links   map[clustermap.NodeID]*cutLink
+	// primaries are from the last survey, the busiest first.
+	primaries []cutNode
+	surveys   int
+}
+
+// NewCutter opens no link yet.
+func NewCutter(cluster Cluster) *Cutter {
+	return &Cutter{cutter: cutter{partitions: len(cluster.Map().Partitions), hold: usualHold}, cluster: cluster, links: map[clustermap.NodeID]*cutLink{}}
+}
+
+// Survey must come just before each Take. It holds nothing, and fails if a cut would. It takes two to find the busiest node.
+func (c *Cutter) Survey(ctx context.Context) (knowsBusiest bool, err error) {
+	if c.primaries, err = c.survey(ctx, c.nodes()); err == nil {
+		c.surveys++
+	}
+	return c.surveys > 1, err
+}
+
+// Take makes one attempt. The result has yet to pass C5.
+func (c *Cutter) Take(ctx context.Context) (Cut, error) { return c.takeSparingly(ctx, c.primaries) }
+
+// nodes returns those that may lead a partition. The map can be out of date, so that is all but those that are down and lead none.
+func (c *Cutter) nodes() (nodes []cutNode) {
+	m := c.cluster.Map()
+	leads := map[clustermap.NodeID]bool{}
+	for _, p := range m.Partitions {
+		leads[p.Leader.Node] = true
+	}
+	for _, node := range m.Nodes {
+		if node.Removed || node.Down && !leads[node.ID] {
+			continue
+		}
+		if c.links[node.ID] == nil {
+			c.links[node.ID] = &cutLink{cluster: c.cluster}
+		}
+		c.links[node.ID].node = node
+		nodes = append(nodes, c.links[node.ID])
+	}
+	return nodes
+}
+
+// Delivered follows a Take. It names the open pops whose replies may have been delivered by the instant, unless some node is too old to tell.
+func (c *Cutter) Delivered() (names []string, isKnown bool) {
+	isKnown = true
+	for _, link := range c.links {
+		if reply := link.released; reply.Outcome == transfer.Done {
+			names = append(names, strings.Fields(reply.Reason)...)
+			isKnown = isKnown && reply.Number == transfer.NamesPops
+		}
+		link.released = transfer.Reply{}
+	}
+	return names, isKnown
+}
+
+// Close closes its links.
+func (c *Cutter) Close() {
+	for _, link := range c.links {
+		link.links.Close()
+	}
+}
