@@ -108,6 +108,7 @@ type Order struct {
 	Restore *RestoreStep `cbor:",omitempty"`
 	Hot     *HotOrder    `cbor:",omitempty"`
 	Home    *HomeOrder   `cbor:",omitempty"`
+	Events  *EventsOrder `cbor:",omitempty"`
 	// Users replace the map's, if those were last changed at the same version.
 	Users *clustermap.Users `cbor:",omitempty"`
 	// UsersEra, if set, must be the map's era for that, from Level5 on.

@@ -25,6 +25,9 @@ func (e *edit) obey(order *Order, unixSeconds int64) error {
 	if order.Hot != nil {
 		return e.orderEdges(order.Hot)
 	}
+	if order.Events != nil {
+		return e.setEvents(order.Events)
+	}
 	if order.Home != nil {
 		return e.setHome(order.Home)
 	}

@@ -20,6 +20,7 @@ type Delta struct {
 	ExtraCopies uint8      `cbor:",omitempty"`
 	Hot         []*HotSlot `cbor:",omitempty"`
 	Home        []string   `cbor:",omitempty"`
+	Events      Events     `cbor:",omitzero"`
 	Nodes       []*Node
 	Partitions  []*Partition
 	// Eras and Controllers are set only if an era has begun since From.
@@ -43,7 +44,7 @@ var (
 func (m *Map) Since(from Version) *Delta {
 	d := &Delta{
 		Cluster: m.Cluster, From: from, To: m.Version, Level: m.Level, IDRetention: m.IDRetention, Restore: m.Restore, Clock: m.Clock,
-		ExtraCopies: m.ExtraCopies, Hot: m.Hot, Home: m.Home,
+		ExtraCopies: m.ExtraCopies, Hot: m.Hot, Home: m.Home, Events: m.Events,
 	}
 	if len(m.Eras) > 0 && m.Eras[len(m.Eras)-1].From > from {
 		d.Eras, d.Controllers = m.Eras, m.Controllers
@@ -96,7 +97,7 @@ func (m *Map) Apply(d *Delta) (*Map, error) {
 	return &Map{
 		Cluster: d.Cluster, Version: d.To, Level: d.Level, IDRetention: d.IDRetention, Restore: d.Restore, Clock: d.Clock,
 		ExtraCopies: d.ExtraCopies, Eras: eras, Controllers: controllers, RollCall: *cmp.Or(d.RollCall, &m.RollCall), Nodes: nodes, Partitions: partitions,
-		Users: *cmp.Or(d.Users, &m.Users), Standby: *cmp.Or(d.Standby, &m.Standby), Hot: d.Hot, Home: d.Home,
+		Users: *cmp.Or(d.Users, &m.Users), Standby: *cmp.Or(d.Standby, &m.Standby), Hot: d.Hot, Home: d.Home, Events: d.Events,
 	}, nil
 }
 

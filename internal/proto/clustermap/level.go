@@ -103,6 +103,8 @@ type Settings struct {
 	OldHashVersion uint64
 	// HashesAgreed is the entry that has since told it that its replicas hold the same hashes, or 0.
 	HashesAgreed Seq
+	// Events are the map's, from Level6 on. The partition dates them.
+	Events PackedEvents
 	// DiskGrant is what is left of the last grant. Entries of their own set it, so it is zero in one of settings.
 	DiskGrant DiskGrant
 }
@@ -136,6 +138,7 @@ func (m *Map) Settings() Settings {
 		CallBytes:        min(max(smallest/callShare, leastCallBytes), mostCallBytes),
 		CallVisits:       callVisits,
 		SortedSetBytes:   LargestSortedSet(smallest),
+		Events:           m.Events.Pack(),
 	}
 }
 
@@ -143,14 +146,24 @@ func (m *Map) Settings() Settings {
 // The cache is a growing part of a large budget, since the node's other needs stop growing.
 func LargestSortedSet(memory int64) int64 { return max(memory*37/100, memory*7/16-145<<20) }
 
+// eventsFlag is added to the encoded level of settings that have Events.
+const eventsFlag = 1 << 15
+
 // Append appends the fields as varints. A new field goes last but for the grant, and comes with a new level.
 func (s Settings) Append(dst []byte) []byte {
-	dst = wire.AppendUint(dst, uint64(s.Level), uint64(s.StoredReplyBytes), uint64(s.ClockEpoch),
+	level := s.Level
+	if s.Events != "" {
+		level |= eventsFlag
+	}
+	dst = wire.AppendUint(dst, uint64(level), uint64(s.StoredReplyBytes), uint64(s.ClockEpoch),
 		uint64(s.CallBytes), uint64(s.CallVisits), uint64(s.SortedSetBytes), s.LastOldVersion, uint64(s.ClockStepped))
 	if s.Level >= Level5 {
 		dst = wire.AppendUint(dst, uint64(s.LeastSetBack), s.VersionLead, uint64(s.Level4Ended), s.OldHashVersion, uint64(s.HashesAgreed))
 	} else if s.LeastSetBack != 0 || s.DiskGrant.Given { // so that the bytes of Level2 are the same in every build
 		dst = wire.AppendUint(dst, uint64(s.LeastSetBack))
+	}
+	if s.Events != "" {
+		dst = wire.AppendBytes(dst, string(s.Events))
 	}
 	if s.DiskGrant.Given {
 		dst = s.DiskGrant.Append(dst)
@@ -172,9 +185,16 @@ func ParseSettings(data []byte) (Settings, error) {
 		CallBytes: int64(next()), CallVisits: int64(next()), SortedSetBytes: int64(next()), LastOldVersion: next(),
 		ClockStepped: int64(next()), LeastSetBack: int64(next()),
 	}
-	if settings.Level >= Level5 {
+	hasEvents := settings.Level&eventsFlag != 0
+	if settings.Level &^= eventsFlag; settings.Level >= Level5 {
 		settings.VersionLead, settings.Level4Ended, settings.OldHashVersion = next(), int64(next()), next()
 		settings.HashesAgreed = Seq(next())
+	}
+	if hasEvents {
+		settings.Events = PackedEvents(in.Bytes())
+		if _, err := settings.Events.Unpack(); err != nil {
+			return settings, err
+		}
 	}
 	if in.Len() > 0 {
 		settings.DiskGrant = ReadDiskGrant(&in)

@@ -29,6 +29,8 @@ type Map struct {
 	// Home has the zones in which primaries stay while they can, in order. There are none below Level6.
 	Home    []string `cbor:",omitempty"`
 	Standby Standby  `cbor:",omitzero"`
+	// Events has the feeds, and the setting of keyspace notifications.
+	Events Events `cbor:",omitzero"`
 	// Nodes holds node n at index n-1. Removed nodes keep their place.
 	Nodes []*Node
 	// Partitions is empty until the cluster is initialised.
