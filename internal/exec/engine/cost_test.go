@@ -50,7 +50,7 @@ func TestEveryCommandKeepsItsTurnsShortAndItsHeapWithinTheLimit(t *testing.T) {
 		})
 		return
 	}
-	if workcount.Rerun(t) {
+	if workcount.RerunInShards(t, min(8, (runtime.NumCPU()+3)/4)) {
 		return
 	}
 	small, large := newSubject(t, smallSize), newSubject(t, largeSize)
@@ -58,6 +58,7 @@ func TestEveryCommandKeepsItsTurnsShortAndItsHeapWithinTheLimit(t *testing.T) {
 }
 
 func forEachForm(t *testing.T, check func(t *testing.T, line string)) {
+	number := 0
 	for _, spec := range command.All() {
 		forms, listed := costliest[spec.Name]
 		if !listed {
@@ -67,7 +68,9 @@ func forEachForm(t *testing.T, check func(t *testing.T, line string)) {
 			continue
 		}
 		for form := range strings.SplitSeq(forms, "|") {
-			t.Run(spec.Name, func(t *testing.T) { check(t, spec.Name+" "+strings.TrimSpace(form)) })
+			if number++; workcount.InShard(number) {
+				t.Run(spec.Name, func(t *testing.T) { check(t, spec.Name+" "+strings.TrimSpace(form)) })
+			}
 		}
 	}
 }

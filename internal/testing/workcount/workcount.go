@@ -7,12 +7,14 @@ package workcount
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -24,24 +26,51 @@ var measure func(work func(), inBubble bool) time.Duration
 // The packages named count too, beside those that run commands.
 func Rerun(t *testing.T, packages ...string) (done bool) {
 	t.Helper()
+	return RerunInShards(t, 1, packages...)
+}
+
+// RerunInShards is Rerun in several processes at once, since each can run only one measurement. The test divides its cases by InShard.
+func RerunInShards(t *testing.T, shards int, packages ...string) (done bool) {
+	t.Helper()
 	if measure != nil {
 		return false
 	}
-	overlay, err := writeOverlay(t.TempDir(), slices.Concat(countedPackages, packages))
+	dir := t.TempDir()
+	overlay, err := writeOverlay(dir, slices.Concat(countedPackages, packages))
 	if err != nil {
 		t.Fatal(err)
+	}
+	binary := filepath.Join(dir, "counting.test")
+	if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", binary, "-overlay", overlay, "-vet=off", ".").CombinedOutput(); err != nil {
+		t.Fatalf("making the counting build: %v\n%s", err, output)
 	}
 	pattern := "^" + t.Name() + "$"
 	if _, subtests, chosen := strings.Cut(flag.Lookup("test.run").Value.String(), "/"); chosen {
 		pattern += "/" + subtests
 	}
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=0",
-		"-v", "-run", pattern, ".").CombinedOutput()
-	if err != nil {
-		t.Fatalf("in the counting build: %v\n%s", err, withoutPasses(output))
+	var running sync.WaitGroup
+	for shard := range shards {
+		running.Go(func() {
+			test := exec.CommandContext(t.Context(), binary, "-test.v", "-test.run", pattern)
+			test.Env = append(os.Environ(), fmt.Sprintf("%s=%d/%d", shardVariable, shard, shards))
+			if output, err := test.CombinedOutput(); err != nil {
+				t.Errorf("in the counting build: %v\n%s", err, withoutPasses(output))
+			} else {
+				t.Logf("%s", output)
+			}
+		})
 	}
-	t.Logf("%s", output)
+	running.Wait()
 	return true
+}
+
+const shardVariable = "TALLOW_TEST_SHARD"
+
+// InShard reports whether this process is to run the case with that number. Outside the counting build it runs them all.
+func InShard(number int) bool {
+	var shard, shards int
+	_, err := fmt.Sscanf(os.Getenv(shardVariable), "%d/%d", &shard, &shards)
+	return err != nil || number%shards == shard
 }
 
 // RerunWithModule is Rerun for packages of which some are in a module that the project depends on.
