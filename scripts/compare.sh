@@ -33,6 +33,7 @@ options:
   --node-flags 'FLAGS'     more flags for `tallow node`
   --edges N                after the load, make this many of the nodes edges for the board
   --delay DURATION         delay each packet between Tallow's nodes by this, such as 500us for a round trip of 1 ms
+  --delay-ports all        delay the packets of their clients, gateways and edges too (peers)
   --delay-cores LIST       a core for that, which it keeps busy (the generator's)
   --packet-cap N           drop what each of Tallow's nodes sends and receives beyond N packets a second
                            (this and --delay need root, and run everything in a network namespace of its own)
@@ -67,6 +68,7 @@ partitions=
 node_flags=()
 edges=
 delay=
+delay_ports=peers
 delay_cores=
 packet_cap=
 companion=
@@ -95,6 +97,7 @@ while [[ ${1:-} == -* ]]; do
     --node-flags) read -ra node_flags <<<"$2" ;;
     --edges) edges=$2 ;;
     --delay) delay=$2 ;;
+    --delay-ports) delay_ports=$2 ;;
     --delay-cores) delay_cores=$2 ;;
     --packet-cap) packet_cap=$2 ;;
     --companion) companion=$2 ;;
@@ -198,7 +201,9 @@ restart_nodes() {
 
 start_delay() {
   go build -C "$(dirname "$0")/.." -o "$(realpath "$work")/delay" ./scripts/delay
-  divert_ports delay "$peer_port" $((peer_port + nodes - 1))
+  local first=$peer_port
+  [[ $delay_ports != all ]] || first=$port
+  divert_ports delay "$first" $((peer_port + nodes - 1))
   taskset -c "${delay_cores:-$generator_cores}" "$work/delay" delay "$delay" &
   delay_pid=$!
 }

@@ -17,6 +17,7 @@ type controllerCommand struct {
 	Advertise   advertisedHost `placeholder:"HOST" help:"This controller's host in --controllers, if that is unclear from --listen."`
 	Zone        placeName      `help:"Where it runs, so that tallow status can tell whether the cluster survives a zone's loss."`
 	RepairAfter time.Duration  `default:"1m" help:"How long a node may be down, or out of its peers' reach, before its replicas are rebuilt elsewhere. Give each controller the same."`
+	FedEdges    int            `default:"32" help:"How many edges of a hot board get its changes from the primary. They pass those on to the rest, whose reads are slower. Lower it if the primary's network is full. Give each controller the same."`
 	Host        hostFlags      `embed:""`
 	Cluster     clusterFlags   `embed:""`
 }
@@ -30,11 +31,14 @@ func (controllerCommand) Help() string {
 }
 
 func (c controllerCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if c.FedEdges <= 0 {
+		return fmt.Errorf("--fed-edges must be above zero, not %d", c.FedEdges)
+	}
 	if c.RepairAfter <= 0 {
 		return fmt.Errorf("--repair-after must be above zero, not %s", c.RepairAfter)
 	}
 	policy := failover.DefaultPolicy()
-	policy.RepairAfter = c.RepairAfter
+	policy.RepairAfter, policy.FedEdges = c.RepairAfter, c.FedEdges
 	config := controller.Config{
 		Dir: string(c.Dir), Listen: string(c.Listen), Advertise: string(c.Advertise), Controllers: c.Controllers,
 		Zone: string(c.Zone), Host: c.Host.identity(), Marks: c.Host.marks(), Policy: policy, Logger: logger,

@@ -124,11 +124,11 @@ func FuzzPullsOfAnyBytesDoNoHarm(f *testing.F) {
 		for _, pull := range []func() (changes.Pull, error){
 			func() (changes.Pull, error) { return whole, nil }, func() (changes.Pull, error) { return changes.ParsePull(encoded) },
 		} {
-			ticket, _ := follower.Pull(0)
+			ticket := follower.Pull(0).Ticket
 			if pull, err := pull(); err == nil {
-				follower.Receive(ticket, &pull, nil)
+				follower.Receive(ticket, &pull, 0, nil)
 				_ = board.Take(&pull)
-				follower.Answer(nil, 1)
+				follower.Answer(nil, changes.Cursor{Version: 1})
 			}
 		}
 	})

@@ -16,7 +16,7 @@
 //
 //	F1  A read is answered only after a pull that left after it arrived, and that reached the present.
 //	F2  It sees the state at the end of that pull, or of a later one, and never one in between.
-//	F3  One pull is under way at a time, and the reply to any other is ignored.
+//	F3  Several pulls may be under way. A reply counts only if it goes on from the last, and none has started the copy anew since it left.
 //	F4  A connection's commands to a partition take effect in order, whether at the copy or at the primary (front/pipeline/ways.go, [Lane]).
 //	F5  With no exact copy, a read is relayed to the primary.
 //	F6  A copy's holder answers pulls from a ring of its own, under F1. So copies can form a tree, and by induction all are exact.

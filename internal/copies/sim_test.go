@@ -30,8 +30,7 @@ type read struct {
 // A message is a pull on its way to its source, or with a reply on its way back.
 type message struct {
 	holder, source *holder // source is nil for the primary
-	ticket         Ticket
-	cursor         changes.Version
+	cursor         changes.Cursor
 	reply          *changes.Pull
 }
 
@@ -45,12 +44,14 @@ type holder struct {
 	board    Board
 	queue    []batch
 	source   *holder
-	latest   Ticket
+	latest   changes.Ticket
 	// fill takes the next step of the fill under way.
 	fill        func() (struct{}, bool)
 	stopFill    func()
 	pausedUntil time.Duration
 	answered    int
+	// shown is the place in the timeline of the state that its last read has seen.
+	shown int
 }
 
 type world struct {
@@ -115,7 +116,8 @@ func (w *world) strike() {
 			h.source = &w.holders[w.random.IntN(len(w.holders))]
 		}
 	case 8:
-		w.enqueue(h, nil, h.follower.Fail(h.latest, nil))
+		reads, _ := h.follower.Fail(h.latest, nil)
+		w.enqueue(h, nil, reads)
 	case 9: // its older reads run out of patience
 		w.now += Patience - time.Duration(w.random.IntN(5000))*time.Microsecond
 		w.key.write(false, 2)
@@ -127,10 +129,13 @@ func (w *world) strike() {
 }
 
 func (w *world) pull(h *holder) {
-	if due, isIdle := h.follower.Due(); isIdle && due <= w.now {
+	if due, isWanted := h.follower.Due(); isWanted && due <= w.now {
 		m := &message{holder: h, source: h.source}
-		m.ticket, m.cursor = h.follower.Pull(w.now)
-		h.latest, w.network = m.ticket, append(w.network, m)
+		m.cursor = h.follower.Pull(w.now)
+		h.latest, w.network = m.cursor.Ticket, append(w.network, m)
+		if h.follower.UnderWay() > 1 {
+			w.seen["several pulls under way"]++
+		}
 	}
 }
 
@@ -164,7 +169,7 @@ func (w *world) reply(m *message, pull changes.Pull) {
 
 func (w *world) receive(m *message) {
 	h := m.holder
-	if reads, accepted := h.follower.Receive(m.ticket, m.reply, nil); accepted {
+	if reads, accepted := h.follower.Receive(m.cursor.Ticket, m.reply, w.now, nil); accepted {
 		w.enqueue(h, m.reply, slices.DeleteFunc(reads, func(r read) bool {
 			if r.pull != nil {
 				w.reply(r.pull, h.follower.Answer(nil, r.pull.cursor))
@@ -214,8 +219,11 @@ func (w *world) answer(h *holder, r read) {
 	for member, score := range h.board.Set().Ascend(0) {
 		digest += digestOf(member, score)
 	}
-	if h.answered++; !slices.Contains(w.key.timeline[r.arrived:], digest) {
-		w.fault = errors.Join(w.fault, errors.New("a read is not linearizable"))
+	h.answered, h.shown = h.answered+1, max(h.shown, r.arrived)
+	if later := slices.Index(w.key.timeline[h.shown:], digest); later >= 0 {
+		h.shown += later
+	} else {
+		w.fault = errors.Join(w.fault, errors.New("a read is not linearizable, or shows an older state than the one before it"))
 	}
 }
 
@@ -288,6 +296,9 @@ func simulate(seed uint64, seen map[string]int) error {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), seen: seen}
 	w.key = source{random: w.random}
 	w.key.changePrimary(0)
+	for i := range w.holders {
+		w.holders[i].follower.Chain = uint32(w.random.IntN(200)) // which sometimes meet
+	}
 	defer func() {
 		for i := range w.holders {
 			if h := &w.holders[i]; h.fill != nil {
@@ -311,7 +322,7 @@ func TestSeeds(t *testing.T) {
 			t.Fatalf("seed %d has a fault: %v", seed, err)
 		}
 	}
-	const kindsOfPull, others = 4 * 2, 3
+	const kindsOfPull, others = 4 * 2, 4
 	if t.Log(seen); len(seen) != kindsOfPull+others {
 		t.Errorf("the seeds have met only %v", seen)
 	}

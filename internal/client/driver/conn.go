@@ -137,7 +137,9 @@ func (c *conn) open(ctx context.Context) {
 }
 
 func (c *conn) send(r *request, now instant) {
-	c.put(r.wire, now)
+	if c.put(r.wire, now); r.hasLeft != nil {
+		c.spacer.leaving = append(c.spacer.leaving, r.hasLeft)
+	}
 	r.attempt.firstTag = c.owed.next()
 	for range r.commands - 1 {
 		c.owed.add(owedReply{request: r})
@@ -247,6 +249,7 @@ func (c *conn) nextBatch() *buffer {
 		c.reading = true
 		go c.readLoop()
 	}
+	c.spacer.noteLeaving()
 	batch := c.out
 	c.out, c.writtenTags, c.unsent.batchBytes = nil, c.owed.next(), len(batch.bytes)
 	c.chargeUnsent()

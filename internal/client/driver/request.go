@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/broken"
@@ -169,6 +170,8 @@ type origin struct {
 	lateAt instant
 	// pop may be nil.
 	pop *ProvisionalPop
+	// hasLeft may be nil. See Caller.NoteLeaving.
+	hasLeft *atomic.Bool
 }
 
 // ordering is what a stream's request must wait for, and what must wait for it.

@@ -1,6 +1,9 @@
 package driver
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // A small machine runs out of packets before CPU, and an edge by itself would send each write in a packet of its own.
 // So an edge spaces its batches to a hot slot's primary. Below that rate nothing waits.
@@ -25,6 +28,21 @@ type spacer struct {
 	// holds says that a batch waits for nextAt. The timer sends it then, unless a request that comes later is quicker.
 	holds bool
 	timer *time.Timer
+	// leaving are the flags to set when the batch leaves.
+	leaving []*atomic.Bool
+}
+
+// NoteLeaving returns a Caller that sets a flag before its request first leaves this process.
+func (c Caller) NoteLeaving(hasLeft *atomic.Bool) Caller {
+	c.hasLeft = hasLeft
+	return c
+}
+
+func (s *spacer) noteLeaving() {
+	for _, hasLeft := range s.leaving {
+		hasLeft.Store(true)
+	}
+	s.leaving = s.leaving[:0]
 }
 
 // mayWrite reports whether the writer is worth starting.

@@ -17,8 +17,6 @@ const (
 	firstWordWithin, longestFill = 5 * time.Second, 5 * time.Minute
 	// replaceLameAfter outlasts a restart or a short cut, after which an edge is of more use than a new one.
 	replaceLameAfter = 30 * time.Second
-	// The primary feeds the copies of mostFed edges. If there are more, two or three of them feed about fedByEach others.
-	mostFed, fedByEach = 3, 10
 )
 
 // A slotWatch is what the director remembers of a slot that is hot, or busy enough to become so.
@@ -254,12 +252,8 @@ func (p *edgePlan) closeSurplus(wanted int) {
 // arrangeSources has the oldest edges that work feed the rest. A source is always older than those it feeds, so none pull in a circle.
 func (p *edgePlan) arrangeSources() {
 	works := func(edge clustermap.Edge) bool { return edge.Stage != clustermap.EdgeClosing && !p.isLame(edge) }
-	feeders := p.count(works)
-	if feeders > mostFed {
-		feeders = min(max((feeders+fedByEach)/(fedByEach+1), 2), mostFed)
-	}
 	var sources []clustermap.NodeID
-	turn := 0
+	turn, feeders := 0, max(p.Policy.FedEdges, 1)
 	for i, edge := range p.edges {
 		switch {
 		case !works(edge):

@@ -27,9 +27,12 @@ type event struct {
 	stale, filling, cutOff map[clustermap.NodeID]bool
 }
 
+const fedEdges = 3
+
 func newEvent(t *testing.T, nodes int) *event {
 	e := &event{fleet: newFleet(t, nodes, 4), have: map[clustermap.NodeID]*clustermap.Map{}}
 	e.stale, e.filling, e.cutOff = map[clustermap.NodeID]bool{}, map[clustermap.NodeID]bool{}, map[clustermap.NodeID]bool{}
+	e.director.Policy.FedEdges = fedEdges
 	e.apply(&Command{Level: clustermap.Level6})
 	e.run(time.Second)
 	return e
@@ -92,7 +95,7 @@ func (e *event) checkRules() {
 			e.Fatalf("node %d has no proper source in %v", edge.Node, edges)
 		}
 	}
-	if fed > mostFed {
+	if fed > fedEdges {
 		e.Fatalf("the primary feeds %d edges of %v", fed, edges)
 	}
 }
@@ -283,6 +286,7 @@ func TestEdgesKeepTheirRulesThroughRandomFaults(t *testing.T) {
 				e.mustOrder(Order{Hot: &HotOrder{Key: eventKey, Edges: wanted}})
 			case 1:
 				e.director = NewDirector(e.state, e.now)
+				e.director.Policy.FedEdges = fedEdges
 			default:
 				state := states[random.IntN(len(states))]
 				state[node] = !state[node]

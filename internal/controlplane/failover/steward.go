@@ -24,11 +24,14 @@ type Policy struct {
 	MovesPerNode int64
 	// KeepEdges is how long a slot keeps edges that its load no longer calls for.
 	KeepEdges time.Duration
+	// FedEdges is how many of a slot's edges pull its changes from the primary, in the packets of their updates. Those feed
+	// the rest, which spares the primary bytes, but costs more packets and a round trip. See journal/pulls.md.
+	FedEdges int
 }
 
 // DefaultPolicy returns the values that controllers run with.
 func DefaultPolicy() Policy {
-	return Policy{DownAfter: downAfter, RepairAfter: time.Minute, Settle: 3 * time.Second, MovesPerNode: movesPerNode, KeepEdges: 10 * time.Minute}
+	return Policy{DownAfter: downAfter, RepairAfter: time.Minute, Settle: 3 * time.Second, MovesPerNode: movesPerNode, KeepEdges: 10 * time.Minute, FedEdges: 32}
 }
 
 const (

@@ -1,6 +1,9 @@
 package changes
 
 import (
+	"cmp"
+	"strconv"
+
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -34,35 +37,88 @@ const PullBytes = 48 << 10
 // A Pull is the reply to ZCHANGES.
 type Pull struct {
 	Kind Kind
+	// From is the version after which the source has looked for changes.
+	From Version
 	State
 	List List
 }
 
+// A Cursor says from where a pull wants the changes.
+type Cursor struct {
+	// Version is the one that its sender had when it left.
+	Version Version
+	Ticket  Ticket
+}
+
+// ParseCursor reads the last arguments of ZCHANGES.
+func ParseCursor(version, ticket []byte) (Cursor, error) {
+	v, badVersion := strconv.ParseUint(string(version), 10, 64)
+	t, badTicket := strconv.ParseUint(string(ticket), 10, 64)
+	return Cursor{v, Ticket(t)}, cmp.Or(badVersion, badTicket)
+}
+
+// A Ticket names a pull. Its upper half names a chain of pulls, and its lower half counts them.
+// The replies to a chain's earlier pulls may still be on their way, so a source goes on from where the last of them has ended.
+type Ticket uint64
+
+// Chain returns the upper half.
+func (t Ticket) Chain() uint32 { return uint32(t >> 32) }
+
+// A served is the latest pull of a chain that a ring has answered. Forgetting it costs only bytes.
+type served struct {
+	ticket   Ticket
+	from, to Version
+}
+
+// mostChains is many times the copies that one source can feed.
+const mostChains = 1024
+
 // Pull answers for a set whose present state is the ring's head. It keeps the list in buffer.
-func (r *Ring) Pull(buffer List, cursor Version, present State) Pull {
-	list, reached, found := r.Since(buffer[:0], cursor, PullBytes)
-	switch {
-	case !found:
-		return Pull{Lost, present, list}
-	case reached != present.Version:
-		present.Version = reached
-		return Pull{Partial, present, list}
+func (r *Ring) Pull(buffer List, cursor Cursor, present State) Pull {
+	from := cursor.Version
+	switch last := r.chains[cursor.Ticket.Chain()]; cursor.Ticket {
+	case last.ticket:
+		from = max(from, last.from)
+	case last.ticket + 1:
+		from = max(from, last.to)
 	}
-	return Pull{Present, present, list}
+	list, reached, found := r.Since(buffer[:0], from, PullBytes)
+	if !found {
+		return Pull{Lost, from, present, list}
+	}
+	if r.chains == nil || len(r.chains) >= mostChains {
+		r.chains = map[uint32]served{}
+	}
+	if cursor.Ticket.Chain() != 0 {
+		r.chains[cursor.Ticket.Chain()] = served{cursor.Ticket, from, reached}
+	}
+	if reached != present.Version {
+		present.Version = reached
+		return Pull{Partial, from, present, list}
+	}
+	return Pull{Present, from, present, list}
+}
+
+// SkipTo drops the changes through a version from a pull that has some. It reports false if they don't pass that version.
+func (p *Pull) SkipTo(version Version) bool {
+	for item := new(Item); p.From < version && len(p.List) > 0 && p.List.Cut(item) == nil; {
+		p.From += item.Step
+	}
+	return p.From == version
 }
 
 // AppendHead encodes all but the List, which must follow.
 func (p *Pull) AppendHead(dst []byte) []byte {
-	return wire.AppendUint(dst, uint64(p.Kind), p.Version, uint64(p.Members), uint64(p.NameBytes), uint64(p.Level))
+	return wire.AppendUint(dst, uint64(p.Kind), p.Version, uint64(p.Members), uint64(p.NameBytes), uint64(p.Level), p.From)
 }
 
 // ParsePull decodes one within the same memory. The list is checked as it is read.
 func ParsePull(encoded []byte) (Pull, error) {
 	const mostMembers, mostNameBytes = 1 << 32, 1 << 50
-	var fields [5]uint64
+	var fields [6]uint64
 	list, ok := wire.CutUints(encoded, fields[:])
 	if !ok || fields[0] > uint64(Lost) || fields[2] > mostMembers || fields[3] > mostNameBytes {
 		return Pull{}, wire.ErrMalformed
 	}
-	return Pull{Kind(fields[0]), State{fields[1], int64(fields[2]), int64(fields[3]), clustermap.Level(fields[4])}, list}, nil
+	return Pull{Kind(fields[0]), fields[5], State{fields[1], int64(fields[2]), int64(fields[3]), clustermap.Level(fields[4])}, list}, nil
 }

@@ -19,6 +19,7 @@ type Ring struct {
 	closed []chunk // oldest first
 	open   chunk
 	bytes  int // of closed
+	chains map[uint32]served
 }
 
 // A chunk has the changes after a version.

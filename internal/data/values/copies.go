@@ -20,9 +20,9 @@ func (k *Key) noteSavedSet() {
 }
 
 // Pull returns the changes to a key since a version. It keeps their list in buffer, and is for a Tx that changes nothing.
-func (k *Key) Pull(buffer changes.List, cursor changes.Version) changes.Pull {
+func (k *Key) Pull(buffer changes.List, cursor changes.Cursor) changes.Pull {
 	if k.exists() && k.kind != TypeSortedSet {
-		return changes.Pull{Kind: changes.Lost, List: buffer[:0]}
+		return changes.Pull{Kind: changes.Lost, From: cursor.Version, List: buffer[:0]}
 	}
 	present := changes.State{
 		Version: k.version, Members: int64(k.count), NameBytes: k.size - int64(k.count)*records.ScoreBytes, Level: k.tx.Settings().Level,
@@ -30,14 +30,14 @@ func (k *Key) Pull(buffer changes.List, cursor changes.Version) changes.Pull {
 	switch {
 	case k.spread():
 		return k.tx.partition.Ring(k.generation, k.version).Pull(buffer, cursor, present)
-	case cursor == k.version && cursor != 0:
-		return changes.Pull{Kind: changes.Present, State: present, List: buffer[:0]}
+	case cursor.Version == k.version && k.version != 0:
+		return changes.Pull{Kind: changes.Present, From: cursor.Version, State: present, List: buffer[:0]}
 	}
 	list := buffer[:0]
 	for member, score := range k.SortedSet().Range(0, k.count, false) {
 		list = list.WithScore(member, score)
 	}
-	return changes.Pull{Kind: changes.Whole, State: present, List: list}
+	return changes.Pull{Kind: changes.Whole, From: cursor.Version, State: present, List: list}
 }
 
 // Page returns some members, and keeps their list in buffer.

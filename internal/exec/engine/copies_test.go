@@ -12,7 +12,7 @@ import (
 )
 
 func (n *node) pull(key string, cursor changes.Version) changes.Pull {
-	pull, err := changes.ParsePull(n.call("ZCHANGES", key, strconv.FormatUint(cursor, 10)).Bytes)
+	pull, err := changes.ParsePull(n.call("ZCHANGES", key, strconv.FormatUint(cursor, 10), "0").Bytes)
 	n.check(err)
 	return pull
 }

@@ -15,7 +15,7 @@ func init() { bind(handlers{"zchanges": pullChanges, "zpage": pageOfMembers}) }
 const errFeedsAlone command.Error = "ERR ZCHANGES and ZPAGE run only by themselves"
 
 func pullChanges(c *run) {
-	cursor, err := command.ParseCursor(c.args[2])
+	cursor, err := changes.ParseCursor(c.args[2], c.args[3])
 	if c.require(err == nil, command.ErrNotInteger) && c.require(c.isOnlyCopy(), errFeedsAlone) {
 		pull := c.Tx.Key(c.args[1]).Pull(c.scratch, cursor)
 		c.replyInParts(pull.AppendHead, pull.List)

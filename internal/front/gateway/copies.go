@@ -10,6 +10,8 @@ import (
 	"lanternfall.example/tallow/internal/base/stages"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/copies"
+	"lanternfall.example/tallow/internal/data/changes"
+	"lanternfall.example/tallow/internal/front/calls"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/keeper"
 	"lanternfall.example/tallow/internal/front/pipeline"
@@ -28,7 +30,7 @@ type copier struct {
 }
 
 func (g *gateway) keepCopies(config Config) {
-	config.Copies.Cluster, config.Copies.Logger = g.model, config.Clients.Logger
+	config.Copies.Cluster, config.Copies.Logger, config.Copies.Finish = g.model, config.Clients.Logger, calls.Finish
 	g.copies, g.copyKeys = &copier{Keeper: keeper.New(config.Copies)}, config.CopyKeys
 	for _, key := range config.CopyKeys {
 		g.copies.Keep(key, keeper.Wish{Source: config.Copies.Source})
@@ -55,7 +57,7 @@ func (r *copyReader) run(op *conn.Call, parsed *command.Command, slot clustermap
 	read, way := keeper.Read{Request: &op.Request, Reader: r, IsPull: parsed.Spec == command.ZChanges}, pipeline.Way(2*held.Number)
 	if read.IsPull {
 		var err error
-		if read.Cursor, err = command.ParseCursor(parsed.Args[2]); err != nil {
+		if read.Cursor, err = changes.ParseCursor(parsed.Args[2], parsed.Args[3]); err != nil {
 			return false
 		}
 		way++ // another goroutine answers those
@@ -94,10 +96,10 @@ func (r *copyReader) run(op *conn.Call, parsed *command.Command, slot clustermap
 func (r *copyReader) holds(op *conn.Call) bool { return op.Way() != 0 && !r.IsDiverted() }
 
 // Answered implements keeper.Reader.
-func (r *copyReader) Answered(request *call.Request) {
-	r.Leave()
-	request.Owner.(*conn.Call).Finish(request.Reply.Body)
-}
+func (r *copyReader) Answered() { r.Leave() }
+
+// Link implements keeper.Reader.
+func (r *copyReader) Link() *driver.Client { return r.handler.client }
 
 // Relay implements keeper.Reader.
 func (r *copyReader) Relay(request *call.Request) {

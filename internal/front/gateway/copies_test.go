@@ -194,7 +194,7 @@ func TestCopies(t *testing.T) {
 		u := connect(t, g.address)
 		u.script("ZADD secret 1 m => :1", "ACL SETUSER guest on >pw ~public +@all => +OK", "ACL SETUSER ranker on >pw ~* +zrank => +OK")
 		g.fromCopy(u, "ZCARD secret")
-		u.script("AUTH guest pw => +OK", "ZCARD secret => -NOPERM...", "ZCHANGES secret 0 => -NOPERM...", "ZPAGE secret a b 0 1 1 => -NOPERM...",
+		u.script("AUTH guest pw => +OK", "ZCARD secret => -NOPERM...", "ZCHANGES secret 0 0 => -NOPERM...", "ZPAGE secret a b 0 1 1 => -NOPERM...",
 			"AUTH ranker pw => +OK", "ZSCORE secret m => -NOPERM...")
 		if got := string(g.fromCopy(u, "ZRANK secret m")); got != ":0\r\n" {
 			t.Errorf("the rank is %q", got)
@@ -230,7 +230,7 @@ func TestCopies(t *testing.T) {
 
 	t.Run("are fed only by lone, valid commands", func(t *testing.T) {
 		t.Parallel()
-		connect(t, relaying.address).script("MULTI => +OK", "ZADD w 1 m => +QUEUED", "ZCHANGES w 0 => -ERR...", "EXEC => -EXECABORT...", "STRICT ZCHANGES w 0 => -ERR...",
-			"ZCHANGES w x => -ERR...", "ZPAGE w a b 0 1 1 => -ERR syntax...", "ZPAGE w \x03\x00 \x03\x00 0 1 0 => -ERR...")
+		connect(t, relaying.address).script("MULTI => +OK", "ZADD w 1 m => +QUEUED", "ZCHANGES w 0 0 => -ERR...", "EXEC => -EXECABORT...", "STRICT ZCHANGES w 0 0 => -ERR...",
+			"ZCHANGES w x 0 => -ERR...", "ZPAGE w a b 0 1 1 => -ERR syntax...", "ZPAGE w \x03\x00 \x03\x00 0 1 0 => -ERR...")
 	})
 }

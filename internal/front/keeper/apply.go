@@ -20,10 +20,11 @@ const reviewInterval = 50 * time.Millisecond
 // An applier is the state of the goroutine that owns the members.
 type applier struct {
 	*Copy
-	board  copies.Board
-	reader *engine.CopyReader
-	name   []byte
-	spare  []batch
+	board    copies.Board
+	reader   *engine.CopyReader
+	name     []byte
+	spare    []batch
+	answered []*call.Request
 }
 
 func (c *Copy) apply() {
@@ -93,8 +94,18 @@ func (a *applier) answer(reads []Read) {
 			}
 			a.keeper.counts.reads.Add(1)
 			read.Request.Trace.Enter(stages.Return)
-			read.Reader.Answered(read.Request)
+			read.Reader.Answered()
+			read.Request.Outcome, a.answered = call.Done, append(a.answered, read.Request)
 		}
+	}
+	a.finish()
+}
+
+// finish hands back a batch of reads at once, so that those of one connection share a packet.
+func (a *applier) finish() {
+	if len(a.answered) > 0 {
+		a.keeper.config.Finish(a.answered)
+		a.answered = slices.Delete(a.answered, 0, len(a.answered))
 	}
 }
 
@@ -125,10 +136,11 @@ func (a *applier) review() {
 	now := a.keeper.now()
 	a.mutex.Lock()
 	a.enqueue(nil, a.follower.Expire(now, nil))
-	if a.follower.IsStalled(now) {
+	if a.follower.Waited(now) >= copies.Patience {
 		a.isFollowing.Store(false)
 	}
-	a.mutex.Unlock()
+	a.reviewSource(now)
+	a.pullAndUnlock(now)
 	if a.wish.Load().RingOnly {
 		a.board.Clear()
 		a.noRoom.Store(nil)
@@ -171,6 +183,7 @@ func (a *applier) close() {
 	}
 	a.relay(a.follower.ReleaseAll(nil)...)
 	a.queue, a.isClosed = nil, true
+	a.timer.Stop()
 	a.keeper.config.InUse.Add(-a.charged.Swap(0))
 	a.reader.Close()
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"lanternfall.example/tallow/internal/base/stages"
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/copies"
 	"lanternfall.example/tallow/internal/data/changes"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -13,12 +14,14 @@ import (
 
 // A Reader is a connection whose reads a copy takes. Each read ends with one call of Answered or Relay, from any goroutine, in the order of the reads.
 type Reader interface {
-	// Answered is told that a request has its neutral Reply.
-	Answered(request *call.Request)
+	// Answered is told that a request has its neutral Reply. Config.Finish is given it soon after.
+	Answered()
 	// Relay must send a request to the primary.
 	Relay(request *call.Request)
 	// IsDiverted is that of its [copies.Lane].
 	IsDiverted() bool
+	// Link returns the client that sends its writes. A pull that goes with those needs no packets of its own.
+	Link() *driver.Client
 }
 
 // A Read is a request whose Payload is a command for which Find has returned the copy.
@@ -27,7 +30,7 @@ type Read struct {
 	Reader  Reader
 	// IsPull says that it is ZCHANGES, with that Cursor.
 	IsPull bool
-	Cursor changes.Version
+	Cursor changes.Cursor
 }
 
 // A batch is work for the applier: a pull and the reads that it covers, or without a pull, reads to relay.
@@ -55,12 +58,13 @@ type Copy struct {
 	charged                   atomic.Int64
 	noRoom                    atomic.Pointer[error]
 
-	wakePuller, wakeApplier chan struct{}
+	wakeApplier chan struct{}
 	// tasks has what the tender wants done on the applier.
 	tasks chan func(*applier)
 
 	mutex    sync.Mutex
 	follower copies.Follower[Read]
+	puller
 	// queue keeps all reads in order, whatever becomes of them. Once isClosed, the applier has emptied it for good.
 	queue       []batch
 	queuedBytes int
@@ -72,12 +76,12 @@ type Copy struct {
 func (k *Keeper) startCopy(key string, wish Wish, pinned bool) *Copy {
 	c := &Copy{
 		keeper: k, key: key, Number: k.made,
-		wakePuller: make(chan struct{}, 1), wakeApplier: make(chan struct{}, 1), tasks: make(chan func(*applier)),
+		wakeApplier: make(chan struct{}, 1), tasks: make(chan func(*applier)),
 	}
 	c.life, c.end = context.WithCancel(k.life)
 	c.wish.Store(&wish)
 	c.pinned.Store(pinned)
-	k.running.Go(c.pull)
+	c.startPulling()
 	k.running.Go(c.apply)
 	k.running.Go(c.tend)
 	return c
@@ -100,13 +104,13 @@ func (c *Copy) Submit(read Read) {
 		read.Reader.Relay(read.Request)
 		return
 	}
-	before, _ := c.follower.Due()
-	c.follower.Arrive(read, now)
-	due, isIdle := c.follower.Due()
-	c.mutex.Unlock()
-	if isIdle && (due <= now || due < before) { // a timer can be a millisecond late, so reads also tell the time
-		wake(c.wakePuller)
+	if c.follower.Arrive(read, now); !c.hasLeft.Load() {
+		c.follower.NoteUnsent()
 	}
+	if c.follower.UnderWay() == 0 { // replies on two links would not keep their order
+		c.primary = read.Reader.Link()
+	}
+	c.pullAndUnlock(now)
 }
 
 func wake(sleeper chan struct{}) {

@@ -1,12 +1,13 @@
 // Package keeper keeps a gateway's copies of hot sorted sets. Package copies has the rules, and this one the sockets, clock and threads.
 //
-// A [Keeper] copies the keys that it is told to, and those that it finds hot, as far as its memory goes. Each [Copy] has three goroutines:
+// A [Keeper] copies the keys that it is told to, and those that it finds hot, as far as its memory goes. Each [Copy] has three parts:
 //
 //	the puller   sends each pull, and answers the pulls of other copies as soon as it is back   pull.go
 //	the applier  owns the members: it applies the changes, and then runs the reads they cover   apply.go
 //	the tender   fills the copy, and audits it                                                  tend.go, pages.go
 //
-// So an event loop only queues a read, and never waits for the tree. The next pull is under way while the last is applied.
+// The last two are goroutines. The puller runs wherever a read or a reply arrives, which is mostly an event loop.
+// That never waits for the tree, and the next pulls are under way while the last is applied.
 package keeper
 
 import (
@@ -21,6 +22,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -47,6 +49,8 @@ type Config struct {
 	Source string
 	// Peers, if set, returns the addresses of others who may have a copy of a key. Any that is ready can fill this one, so their number doubles with each fill.
 	Peers func(key string) []string
+	// Finish takes back reads that have been answered. It must not keep the slice, or wait.
+	Finish func([]*call.Request)
 	// InUse, if set, is kept at the memory that the copies take, or are about to.
 	InUse  *atomic.Int64
 	Logger *slog.Logger

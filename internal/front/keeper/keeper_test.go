@@ -64,16 +64,18 @@ func TestOnlyHotKeysAreCopiedAndOnlyWhileWarm(t *testing.T) {
 type relayer struct {
 	t       *testing.T
 	relayed chan *call.Request
+	link    *driver.Client
 }
 
-func (r relayer) Answered(*call.Request)      { r.t.Error("a copy that is cut off has answered") }
+func (r relayer) Answered()                   { r.t.Error("a copy that is cut off has answered") }
 func (r relayer) Relay(request *call.Request) { r.relayed <- request }
+func (r relayer) Link() *driver.Client        { return r.link }
 func (relayer) IsDiverted() bool              { return false }
 
 func TestReadsAreRelayedInOrderWhenNoPullReturnsOrTheCopyEnds(t *testing.T) {
 	k, requests := cutOff(t), make([]call.Request, 200)
 	k.Keep("board", Wish{})
-	held, reader := k.all()["board"], relayer{t, make(chan *call.Request, len(requests))}
+	held, reader := k.all()["board"], relayer{t, make(chan *call.Request, len(requests)), k.cluster}
 	for _, half := range [][]call.Request{requests[:100], requests[100:]} {
 		for i := range half {
 			if held.Submit(Read{Request: &half[i], Reader: reader}); &half[i] == &requests[150] {

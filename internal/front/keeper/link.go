@@ -59,6 +59,11 @@ func (l *link) receive(patience time.Duration) (driver.Reply, error) {
 		}
 		l.unsent = l.unsent[:0]
 	}
+	return l.read()
+}
+
+// read is receive without sending, or a deadline of its own.
+func (l *link) read() (driver.Reply, error) {
 	reply, err := l.replies.ReadRaw()
 	if err != nil {
 		return nil, err

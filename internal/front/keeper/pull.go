@@ -1,9 +1,12 @@
 package keeper
 
 import (
+	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -12,6 +15,7 @@ import (
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/copies"
 	"lanternfall.example/tallow/internal/data/changes"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -25,167 +29,195 @@ const (
 	mostQueuedBytes = 4 << 20
 )
 
-// A puller is the state of the goroutine that pulls. Only it changes the follower's ring, so it may read that without the mutex.
+// A puller is the part of a Copy that sends pulls and takes their replies, under its mutex.
 type puller struct {
-	*Copy
-	timer *time.Timer
-	// source is nil unless it is connected. Dialed brings the outcome of a connection that is being made.
+	// primary sends the pulls while there is no source.
+	primary *driver.Client
+	// hasLeft is about the latest pull.
+	hasLeft *atomic.Bool
+	// isSending says that some goroutine is sending a pull, without the mutex. Only one may, so that pulls keep their order.
+	isSending bool
+	// timer fires at wakeAt, unless that is zero.
+	timer  *time.Timer
+	wakeAt time.Duration
+
+	// source is nil unless it is connected, and awaited has the pulls that it has yet to answer.
 	source     *link
-	dialed     chan *link
+	awaited    []changes.Ticket
+	isDialing  bool
 	dialAt     time.Duration
 	complaints rate.Sometimes
-	answers    []Read
 	scratch    changes.List
 }
 
-func (c *Copy) pull() {
-	p := &puller{Copy: c, timer: time.NewTimer(0), complaints: rate.Sometimes{Interval: time.Minute}}
-	for {
-		ticket, cursor, ok := p.awaitDue()
-		if !ok {
-			return
-		}
-		fromSource := p.connectSource()
-		pull, err := p.fetch(cursor)
+func (c *Copy) startPulling() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.follower.Chain, c.primary, c.hasLeft = rand.Uint32(), c.keeper.cluster, new(atomic.Bool)
+	c.complaints.Interval = time.Minute
+	c.timer = time.AfterFunc(0, func() {
 		c.mutex.Lock()
-		switch {
-		case c.isClosed:
-		case err == nil:
-			p.receive(ticket, &pull)
-		case fromSource:
-			c.follower.Abandon(ticket)
-		default:
-			p.fail(ticket, err)
+		c.wakeAt = 0
+		c.pullAndUnlock(c.keeper.now())
+	})
+}
+
+// pullAndUnlock ends every change to the follower. A timer can be a millisecond late, so each read and reply also tells the time.
+func (c *Copy) pullAndUnlock(now time.Duration) {
+	defer c.mutex.Unlock()
+	for !c.isSending && !c.isClosed && c.queuedBytes <= mostQueuedBytes {
+		switch due, isWanted := c.follower.Due(); {
+		case isWanted && due <= now:
+			c.send(c.follower.Pull(now))
+			continue
+		case isWanted && (c.wakeAt == 0 || due < c.wakeAt):
+			c.wakeAt = due
+			c.timer.Reset(due - now)
 		}
-		c.mutex.Unlock()
-		p.answerPulls()
+		return
 	}
 }
 
-// awaitDue returns the next pull, or false once the copy has ended.
-func (p *puller) awaitDue() (copies.Ticket, changes.Version, bool) {
-	for p.life.Err() == nil {
-		now := p.keeper.now()
-		p.mutex.Lock()
-		due, _ := p.follower.Due()
-		if p.queuedBytes > mostQueuedBytes {
-			due = now + copies.IdleSpacing
-		}
-		if due <= now {
-			ticket, cursor := p.follower.Pull(now)
-			p.mutex.Unlock()
-			return ticket, cursor, true
-		}
-		p.mutex.Unlock()
-		p.timer.Reset(due - now)
-		select {
-		case <-p.wakePuller:
-		case <-p.timer.C:
-		case <-p.life.Done():
-		}
+// send lets go of the mutex meanwhile, since the driver may run any callback.
+func (c *Copy) send(cursor changes.Cursor) {
+	source, primary, hasLeft := c.source, c.primary, new(atomic.Bool)
+	if c.isSending, c.hasLeft = true, hasLeft; source != nil {
+		c.awaited = append(c.awaited, cursor.Ticket)
+		hasLeft.Store(true)
 	}
-	return 0, 0, false
-}
-
-// connectSource reports whether the next pull goes to the wish's source. No pull waits for a connection to be made.
-func (p *puller) connectSource() bool {
-	select {
-	case p.source = <-p.dialed:
-		p.dialed, p.dialAt = nil, p.keeper.now()+sourceRest
-	default:
-	}
-	address := p.wish.Load().Source
-	if p.source != nil && p.source.address != address {
-		p.source.close()
-		p.source, p.dialAt = nil, 0
-	}
-	if p.source == nil && p.dialed == nil && address != "" && p.keeper.now() >= p.dialAt {
-		dialed := make(chan *link, 1)
-		p.dialed = dialed
-		p.keeper.running.Go(func() {
-			source, err := p.dial(address, greetSource)
-			p.complain(address, err)
-			dialed <- source
-		})
-	}
-	return p.source != nil
-}
-
-func (p *puller) fetch(cursor changes.Version) (pull changes.Pull, err error) {
-	var reply driver.Reply
-	if version := strconv.FormatUint(cursor, 10); p.source == nil {
-		reply, err = p.keeper.cluster.Do(p.life, command.ZChanges.Name, p.key, version)
+	c.mutex.Unlock()
+	version, ticket := strconv.FormatUint(cursor.Version, 10), strconv.FormatUint(uint64(cursor.Ticket), 10)
+	if source != nil { // so few bytes are under way that this does not wait, and the reader meets any error too
+		_, _ = source.socket.Write(resp.AppendCommand(nil, command.ZChanges.Name, c.key, version, ticket))
 	} else {
-		p.source.send(command.ZChanges.Name, p.key, version)
-		reply, err = p.source.receive(sourceSilence)
-		reply = reply.Clone()
+		done := func(reply driver.Reply, err error) { c.takeFromPrimary(cursor.Ticket, reply, err) }
+		primary.NoteLeaving(hasLeft).Send(context.Background(), driver.Callback(done), command.ZChanges.Name, c.key, version, ticket)
 	}
-	var encoded []byte
-	if err == nil {
-		encoded, err = reply.Bytes()
-	}
-	if err == nil {
-		pull, err = changes.ParsePull(encoded)
-	}
-	if err != nil && p.source != nil {
-		p.complain(p.source.address, err)
-		p.source.close()
-		p.source, p.dialAt = nil, p.keeper.now()+sourceRest
-	}
-	return pull, err
+	c.mutex.Lock()
+	c.isSending = false
 }
 
-// complain is for any goroutine.
-func (p *puller) complain(source string, err error) {
-	if err != nil && p.life.Err() == nil {
-		p.complaints.Do(func() {
-			p.keeper.config.Logger.Warn("a copy's source fails, so it pulls from the primary", "key", p.key, "source", source, "error", err)
+func parsePull(reply driver.Reply, err error) (pull changes.Pull, _ error) {
+	if err != nil {
+		return pull, err
+	}
+	encoded, err := reply.Clone().Bytes()
+	if err != nil {
+		return pull, err
+	}
+	return changes.ParsePull(encoded)
+}
+
+func (c *Copy) takeFromPrimary(ticket changes.Ticket, reply driver.Reply, err error) {
+	pull, err := parsePull(reply, err)
+	now := c.keeper.now()
+	c.mutex.Lock()
+	if err == nil {
+		c.receive(ticket, &pull, now)
+	} else {
+		c.fail(ticket, err)
+	}
+	c.pullAndUnlock(now)
+}
+
+// reviewSource connects to the wish's source, or leaves one that is silent or no longer wanted. No pull waits for a connection to be made.
+func (c *Copy) reviewSource(now time.Duration) {
+	switch address := c.wish.Load().Source; {
+	case c.source != nil && (c.source.address != address || len(c.awaited) > 0 && c.follower.Waited(now) >= sourceSilence):
+		c.source.close()
+	case c.source == nil && !c.isDialing && address != "" && now >= c.dialAt:
+		c.isDialing = true
+		c.keeper.running.Go(func() { c.follow(address) })
+	}
+}
+
+// follow takes a source's replies for as long as that works.
+func (c *Copy) follow(address string) {
+	source, err := c.dial(address, greetSource)
+	if err == nil {
+		defer source.close()
+		err = source.socket.SetDeadline(time.Time{})
+		c.mutex.Lock()
+		c.source = source
+		c.mutex.Unlock()
+	}
+	for err == nil {
+		err = c.takeFromSource(source)
+	}
+	now := c.keeper.now()
+	c.mutex.Lock()
+	for _, ticket := range c.awaited {
+		c.follower.Abandon(ticket)
+	}
+	c.source, c.awaited, c.isDialing = nil, nil, false
+	if c.life.Err() == nil && c.wish.Load().Source == address {
+		c.dialAt = now + sourceRest
+		c.complaints.Do(func() {
+			c.keeper.config.Logger.Warn("a copy's source fails, so it pulls from the primary", "key", c.key, "source", address, "error", err)
 		})
 	}
+	c.pullAndUnlock(now)
+}
+
+func (c *Copy) takeFromSource(source *link) error {
+	pull, err := parsePull(source.read())
+	now := c.keeper.now()
+	c.mutex.Lock()
+	defer c.pullAndUnlock(now)
+	if err == nil && len(c.awaited) > 0 {
+		c.receive(c.awaited[0], &pull, now)
+		c.awaited = c.awaited[1:]
+	}
+	return err
 }
 
 // ErrNoSortedSet is the obstacle to a copy of any other key.
 var ErrNoSortedSet = errors.New("the key holds another type of value")
 
-// receive and fail are for the holder of the mutex.
-func (p *puller) receive(ticket copies.Ticket, pull *changes.Pull) {
-	p.keeper.counts.pulls.Add(1)
-	p.keeper.counts.pulledBytes.Add(int64(len(pull.List)))
-	reads, accepted := p.follower.Receive(ticket, pull, nil)
+func (c *Copy) receive(ticket changes.Ticket, pull *changes.Pull, now time.Duration) {
+	if c.isClosed {
+		return
+	}
+	c.keeper.counts.pulls.Add(1)
+	c.keeper.counts.pulledBytes.Add(int64(len(pull.List)))
+	reads, accepted := c.follower.Receive(ticket, pull, now, nil)
 	if !accepted {
 		return
 	}
-	p.enqueue(pull, slices.DeleteFunc(reads, func(read Read) bool {
+	c.enqueue(pull, slices.DeleteFunc(reads, func(read Read) bool {
 		if read.Request.Trace.Enter(stages.Apply); read.IsPull {
-			p.answers = append(p.answers, read)
+			c.answerPull(read)
 		}
 		return read.IsPull
 	}))
-	if isSound := p.follower.IsSound(); !isSound {
-		p.isFollowing.Store(false)
-		p.obstacle = ErrNoSortedSet
-	} else if !p.isFollowing.Swap(true) {
-		p.obstacle = nil
+	if isSound := c.follower.IsSound(); !isSound {
+		c.isFollowing.Store(false)
+		c.obstacle = ErrNoSortedSet
+	} else if !c.isFollowing.Swap(true) {
+		c.obstacle = nil
 	}
 }
 
-func (p *puller) fail(ticket copies.Ticket, err error) {
-	p.isFollowing.Store(false)
-	p.enqueue(nil, p.follower.Fail(ticket, nil))
+func (c *Copy) fail(ticket changes.Ticket, err error) {
+	reads, counts := c.follower.Fail(ticket, nil)
+	if !counts {
+		return
+	}
+	c.isFollowing.Store(false)
+	c.enqueue(nil, reads)
 	if reply, isReply := errors.AsType[driver.Error](err); isReply && command.Error(reply).Refusal() == command.NotRefused {
-		p.obstacle = reply // as for the gateway's permissions, or the cluster's level
+		c.obstacle = reply // as for the gateway's permissions, or the cluster's level
 	}
 }
 
-// answerPulls follows F6. Those pulls need no members, so they don't wait for the applier.
-func (p *puller) answerPulls() {
-	for _, read := range p.answers {
-		pull, reply := p.follower.Answer(p.scratch, read.Cursor), &read.Request.Reply
-		var room [64]byte
-		head := pull.AppendHead(room[:0])
-		reply.Body, p.scratch = append(append(resp.StartBulk(reply.Body, len(head)+len(pull.List)), head...), pull.List...), pull.List
-		p.keeper.counts.servedPulls.Add(1)
-		read.Reader.Answered(read.Request)
-	}
-	p.answers = slices.Delete(p.answers, 0, len(p.answers))
+// answerPull follows F6. Such a pull needs no members, so it doesn't wait for the applier.
+func (c *Copy) answerPull(read Read) {
+	pull, reply := c.follower.Answer(c.scratch, read.Cursor), &read.Request.Reply
+	var room [64]byte
+	head := pull.AppendHead(room[:0])
+	reply.Body, c.scratch = append(append(resp.StartBulk(reply.Body, len(head)+len(pull.List)), head...), pull.List...), pull.List
+	c.keeper.counts.servedPulls.Add(1)
+	read.Request.Outcome = call.Done
+	read.Reader.Answered()
+	c.keeper.config.Finish([]*call.Request{read.Request})
 }

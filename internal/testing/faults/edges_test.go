@@ -17,7 +17,7 @@ import (
 // startWithEdges starts a scenario whose recorded keys all share the board's slot, which has edges.
 func startWithEdges(t *testing.T, nodes, edges int, seed uint64) *rig {
 	t.Helper()
-	r := startScenario(t, testcluster.Options{Nodes: nodes, Env: []string{"TALLOW_DROP_AFTER=1s"}}, seed, func(r *rig) { r.hashTag, r.network.cutsEdges = board, true })
+	r := startScenario(t, testcluster.Options{Nodes: nodes, Env: []string{"TALLOW_DROP_AFTER=1s", "TALLOW_FED_EDGES=3"}}, seed, func(r *rig) { r.hashTag, r.network.cutsEdges = board, true })
 	r.update(boardMembers)
 	r.MustRun("hot", board, "--edges", strconv.Itoa(edges))
 	return r

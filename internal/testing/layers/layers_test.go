@@ -30,7 +30,7 @@ var mayImport = map[string][]string{
 	"front/pipeline":  {"base", "proto"},
 	"front/pacing":    {"base", "proto/clustermap", "front/transport"},
 	"front/calls":     {"base", "proto", "front/transport", "front/pacing", "front/pipeline", "front/stats", "front/slowlog", "front/subscriber"},
-	"front/gateway":   {"base", "sys", "proto", "pubsub", "script", "front", "client", "copies", "data/idtable"},
+	"front/gateway":   {"base", "sys", "proto", "pubsub", "script", "front", "client", "copies", "data/changes", "data/idtable"},
 	"client":          {"base", "proto", "pubsub"},
 	"tap":             {"base", "proto", "exec/transfer", "repl/peer"},
 	"node":            {"base", "sys", "proto", "pubsub", "script", "data", "exec", "repl", "serve", "controlplane", "front"},

@@ -1,0 +1,91 @@
+package copies
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/data/changes"
+)
+
+// A chainScene has a follower that is up to date with a ring.
+type chainScene struct {
+	*testing.T
+	ring     changes.Ring
+	follower Follower[int]
+	now      time.Duration
+	reads    int
+}
+
+func newChainScene(t *testing.T) *chainScene {
+	s := &chainScene{T: t, ring: changes.Ring{Limit: 1 << 20}, follower: Follower[int]{Chain: 1}}
+	s.ring.Restart(1)
+	for range 2 {
+		cursor := s.readAndPull()
+		s.expect(cursor, s.answer(cursor), true, s.reads)
+	}
+	return s
+}
+
+func (s *chainScene) write() {
+	s.ring.Add(changes.List{}.WithScore([]byte("m"), 1), s.ring.Head()+1)
+}
+
+func (s *chainScene) readAndPull() changes.Cursor {
+	s.Helper()
+	s.reads++
+	s.follower.Arrive(s.reads, s.now)
+	s.now += IdleSpacing
+	if due, isWanted := s.follower.Due(); !isWanted || due > s.now {
+		s.Fatalf("read %d must wait for an earlier pull", s.reads)
+	}
+	return s.follower.Pull(s.now)
+}
+
+func (s *chainScene) answer(cursor changes.Cursor) changes.Pull {
+	return s.ring.Pull(nil, cursor, changes.State{Version: s.ring.Head(), Level: 1})
+}
+
+func (s *chainScene) expect(cursor changes.Cursor, pull changes.Pull, accepted bool, covered ...int) {
+	s.Helper()
+	if got, isAccepted := s.follower.Receive(cursor.Ticket, &pull, s.now, nil); isAccepted != accepted || !slices.Equal(got, covered) {
+		s.Fatalf("%+v is accepted: %t, and covers %v", pull, isAccepted, got)
+	}
+}
+
+func TestPullsUnderWayBringEachChangeOnce(t *testing.T) {
+	s := newChainScene(t)
+	var cursors []changes.Cursor
+	var pulls []changes.Pull
+	for i := range mostUnderWay {
+		s.write()
+		cursors = append(cursors, s.readAndPull())
+		s.answer(cursors[i]) // a read may run twice
+		if pulls = append(pulls, s.answer(cursors[i])); len(pulls[i].List) != len(pulls[0].List) {
+			t.Fatalf("pull %d has %d bytes, and the first %d", i, len(pulls[i].List), len(pulls[0].List))
+		}
+	}
+	for i, cursor := range cursors {
+		s.expect(cursor, pulls[i], true, 3+i)
+	}
+}
+
+func TestNoReplyTakesACopyBack(t *testing.T) {
+	small := func(cursor changes.Cursor, version changes.Version) changes.Pull {
+		return changes.Pull{Kind: changes.Whole, From: cursor.Version, State: changes.State{Version: version, Level: 1}}
+	}
+	t.Run("behind later changes", func(t *testing.T) {
+		s := newChainScene(t)
+		first, second := s.readAndPull(), s.readAndPull()
+		s.write()
+		s.expect(first, s.answer(first), true, 3)
+		s.expect(second, small(second, 1), false)
+	})
+	t.Run("behind a new start at the same version", func(t *testing.T) { // as after a forced recovery
+		s := newChainScene(t)
+		first, second := s.readAndPull(), s.readAndPull()
+		s.write()
+		s.expect(first, small(first, 1), true, 3)
+		s.expect(second, s.answer(second), false)
+	})
+}
