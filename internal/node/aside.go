@@ -127,6 +127,9 @@ func everyCopyHasALeader(m *clustermap.Map, node clustermap.NodeID, isRunning fu
 		if _, held := p.Replica(node); !held {
 			continue
 		}
+		if p.Phase == clustermap.Following { // a standby's copy can be pulled again
+			continue
+		}
 		// This node may lead with a condemned copy, to pass on its log.
 		if !m.Current(p.Leader) || !isRunning(p.Leader) || p.Phase != clustermap.Active && p.Leader.Node == node {
 			return false

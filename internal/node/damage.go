@@ -167,7 +167,7 @@ func (n *Node) askControllers(ctx context.Context) (*clustermap.Map, *controller
 func servesWithout(m *clustermap.Map, self *clustermap.Node) bool {
 	return self == nil || !slices.ContainsFunc(m.Partitions, func(p *clustermap.Partition) bool {
 		_, held := p.Replica(self.ID)
-		return held && (p.Phase != clustermap.Active || slices.ContainsFunc(p.InSync, func(member clustermap.Member) bool {
+		return held && (p.Phase.FailsOver() || slices.ContainsFunc(p.InSync, func(member clustermap.Member) bool {
 			return member.Node == self.ID || !m.Current(member) || m.Node(member.Node).Down
 		}))
 	})

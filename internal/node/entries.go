@@ -40,7 +40,7 @@ func (n *Node) sendEntries(request transfer.Request, conn *peer.Conn) error {
 	out := bufio.NewWriterSize(conn, copyChunk)
 	for _, partition := range partitions {
 		if err == nil {
-			err = n.sendUnread(request.Reader, partition, deadline, out)
+			err = n.sendUnread(request, partition, deadline, out)
 		}
 	}
 	if err != nil {
@@ -49,19 +49,25 @@ func (n *Node) sendEntries(request transfer.Request, conn *peer.Conn) error {
 	return errors.Join(transfer.EndEntries(out), out.Flush())
 }
 
+func (n *Node) tapFor(request transfer.Request) replica.Tap {
+	tap := n.host.Tap(request.Reader)
+	tap.AtBackups = request.Verb == transfer.VerbOldEntries
+	return tap
+}
+
 // eachLog visits a request's positions on the core, a few in each turn. Thousands at once would keep clients waiting for milliseconds.
 func (n *Node) eachLog(request transfer.Request, visit func(replica.Tap, clustermap.LogPosition)) {
 	const perTurn = 256
 	for some := range slices.Chunk(request.After, perTurn) {
 		n.onHost(func() {
 			for _, after := range some {
-				visit(n.host.Tap(request.Reader), after)
+				visit(n.tapFor(request), after)
 			}
 		})
 	}
 }
 
-func (n *Node) sendUnread(reader uint64, partition unread, deadline time.Time, out io.Writer) error {
+func (n *Node) sendUnread(request transfer.Request, partition unread, deadline time.Time, out io.Writer) error {
 	chunk := transfer.Chunk{After: partition.after}
 	if partition.lost {
 		_, err := out.Write(chunk.Append(nil))
@@ -70,7 +76,7 @@ func (n *Node) sendUnread(reader uint64, partition unread, deadline time.Time, o
 	var encoded []byte
 	for chunk.After.Seq < partition.through && time.Now().Before(deadline) {
 		var err error
-		if chunk.Entries, err = n.readCommitted(reader, chunk.After); len(chunk.Entries) == 0 {
+		if chunk.Entries, err = n.readCommitted(request, chunk.After); len(chunk.Entries) == 0 {
 			return err
 		}
 		encoded = chunk.Append(encoded[:0])
@@ -82,11 +88,11 @@ func (n *Node) sendUnread(reader uint64, partition unread, deadline time.Time, o
 	return nil
 }
 
-func (n *Node) readCommitted(reader uint64, after clustermap.LogPosition) ([]call.Entry, error) {
+func (n *Node) readCommitted(request transfer.Request, after clustermap.LogPosition) ([]call.Entry, error) {
 	read := make(chan []call.Entry, 1)
 	n.Post(func() {
 		if n.host != nil {
-			n.host.Tap(reader).Read(after, func(entries []call.Entry) { read <- entries })
+			n.tapFor(request).Read(after, func(entries []call.Entry) { read <- entries })
 		}
 	})
 	select {

@@ -10,6 +10,7 @@ import (
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/proto/survey"
 	"lanternfall.example/tallow/internal/repl/peer"
 )
@@ -86,6 +87,8 @@ func (n *Node) servePeer(conn *peer.Conn) {
 		err = n.serveTransfers(conn)
 	case conn.Remote().Level < clustermap.OldestLevel:
 		err = clustermap.ErrOldRelease
+	case purpose == control.CutPurpose:
+		err = n.serveCuts(conn)
 	case purpose == survey.Purpose:
 		err = survey.Serve(conn, n.answerSurvey)
 	case purpose == purposeUsers && !errors.Is(err, errOtherHistory): // an admin command may call too

@@ -93,6 +93,8 @@ type Node struct {
 	scanLinks                             scanLinks
 	sweeps                                sweeps
 	archives                              archives
+	puller                                *puller // nil unless the cluster follows a source
+	pulledBytes, pulledBases              int64
 }
 
 // Run serves until ctx ends. After an error the node's goroutines may still be
@@ -324,6 +326,7 @@ func (n *Node) adoptMap(next *clustermap.Map) {
 	n.engine.SetRestore(next.Restore)
 	n.host.SetMap(next)
 	n.updateDialers()
+	n.adjustPuller(next)
 }
 
 // checkCurrent explains why this process must stop, if the map no longer names it (R2), or has a level that it can't serve at.

@@ -123,6 +123,9 @@ func (m *messenger) Answer(questions []command.Question, done func(command.Answe
 }
 
 func (m *messenger) standBy(id clustermap.PartitionID, entryTime int64, messages []command.Message) {
+	if m.node.Map().Partitions[id].Phase == clustermap.Following { // the source has sent them
+		return
+	}
 	m.enqueue(publication{messages: messages, partition: id, Origin: pubsub.Origin{Time: entryTime, AppliedAt: time.Now()}})
 }
 

@@ -85,7 +85,7 @@ func (n *Node) salvageMeans(ctx context.Context) salvageMeans {
 // since it may have damage that nothing has read yet. The same map must call this node down, so two nodes never count on each other.
 func isDispensable(m *clustermap.Map, p *clustermap.Partition, f *failover.Failover, self *clustermap.Node) bool {
 	if self == nil {
-		return p.Phase == clustermap.Active
+		return !p.Phase.FailsOver()
 	}
 	sound := 0
 	for _, member := range p.LastServed() {

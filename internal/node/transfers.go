@@ -17,6 +17,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/repl/peer"
+	"lanternfall.example/tallow/internal/repl/replica"
 )
 
 // ownRequest is the Owner of a request that the node makes itself. It runs on the
@@ -54,7 +55,7 @@ func (n *Node) serveTransfers(conn *peer.Conn) error {
 
 func (n *Node) serveTransfer(request transfer.Request, cuts *cutter, conn *peer.Conn) error {
 	if m := n.Map(); m == nil || m.Version < request.Map {
-		return writeTransferReply(conn, transfer.Reply{Outcome: transfer.Again, Reason: "it has not yet heard of the restore"})
+		return writeTransferReply(conn, transfer.Reply{Outcome: transfer.Again, Reason: "it has not yet heard of the restore or the switch"})
 	}
 	if !sharesHistory(n.Map(), conn.Remote()) {
 		return writeTransferReply(conn, transfer.Reply{Outcome: transfer.Again, Reason: "its map is not of the history that this command knows"})
@@ -64,7 +65,7 @@ func (n *Node) serveTransfer(request transfer.Request, cuts *cutter, conn *peer.
 		return writeTransferReply(conn, n.fill(request))
 	case transfer.VerbRun:
 		return writeTransferReply(conn, n.runCommands(request))
-	case transfer.VerbEntries:
+	case transfer.VerbEntries, transfer.VerbOldEntries:
 		return n.sendEntries(request, conn)
 	case transfer.VerbArchived:
 		return writeTransferReply(conn, n.noteArchived(request))
@@ -135,7 +136,7 @@ func (n *Node) probe(request transfer.Request) (transfer.Reply, *snapshot.Snapsh
 			reply = stoppingReply
 		default:
 			snapshot = n.engine.Snapshot(request.Partition)
-			n.host.Tap(request.Reader).Keep(clustermap.LogPosition{Partition: request.Partition, Position: snapshot.Position()})
+			n.tapFor(request).KeepFor(clustermap.LogPosition{Partition: request.Partition, Position: snapshot.Position()}, max(request.Hold, replica.TapLease))
 		}
 	})
 	if !ended {

@@ -20,7 +20,7 @@ const (
 	largestEvery = 15
 )
 
-// reportUsage tells the controllers the size and load of what this node leads.
+// reportUsage tells the controllers the size and load of what this node leads, or at a standby is first to hold.
 func (n *Node) reportUsage(ctx context.Context) {
 	served := map[clustermap.PartitionID]uint64{}
 	ticker := time.NewTicker(usageInterval)
@@ -66,10 +66,10 @@ func (n *Node) measure(usage *control.Usage, served map[clustermap.PartitionID]u
 	usage.Disk.Room = n.engine.Capacity().Growth
 	for status := range n.host.Replicas() {
 		usage.Disk.Held += n.store.Partition(status.Partition).Bytes()
-		if !status.Leading {
+		p := status.Partition
+		if config := n.Map().Partitions[p]; !status.Leading && (config.Phase != clustermap.Following || config.Primary().Node != n.self.Node) {
 			continue
 		}
-		p := status.Partition
 		requests := status.Requests - min(served[p], status.Requests)
 		served[p] = status.Requests
 		usage.Partitions = append(usage.Partitions, control.PartitionUsage{

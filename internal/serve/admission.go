@@ -137,7 +137,7 @@ func (a *admission) dispatch(p pending) obstacle {
 	switch {
 	case p.Abandoned.Load() && !r.isBeingPromised(&p):
 		h.finish(p.Request, call.Unavailable) // its client may already have sent it again
-	case !r.Serving():
+	case !r.Serving() && !r.passesClosure(p.Request):
 		if !r.BetterElsewhere() {
 			return noTurn
 		}

@@ -21,6 +21,7 @@ type Ends struct {
 
 // Ends notes where the log of each partition ends, if this node is its primary.
 func (h *Host) Ends() *Ends {
+	h.yieldIfQuiet()
 	e := &Ends{Ends: h.Host.Ends()}
 	e.noteReplied() // without a hold, this is the instant (C1)
 	return e

@@ -52,7 +52,7 @@ func (a *admission) tick() bool {
 
 // redirect names the primary, or during a failover a replica that will hold the request.
 func (h *Host) redirect(request *call.Request) {
-	if int(request.Partition) < len(h.Map().Partitions) {
+	if int(request.Partition) < len(h.Map().Partitions) && !h.Closed() {
 		config := h.Map().Partitions[request.Partition]
 		request.MovedTo = config.Leader.Node
 		if request.MovedTo == 0 {

@@ -21,7 +21,7 @@ type stall struct {
 // watchForStall runs in each sweep. A primary that does not serve yet counts as stalled even while it applies entries.
 func (r *partition) watchForStall() {
 	s := &r.stall
-	due := r.Config().Phase == clustermap.Active && r.Config().Leader == r.host.Self()
+	due := r.Config().Phase == clustermap.Active && r.Config().Leader == r.host.Self() && !r.host.Closed()
 	switch {
 	case !due || r.Serving() && r.running == nil && r.Applied() >= r.End().Seq:
 		*s = stall{}

@@ -134,7 +134,7 @@ func (r *partition) tickPops() bool {
 	records, stale := h.Machine.Blocks(r.id), 0
 	maps.DeleteFunc(l.pops, func(lock *twophase.Lock, _ *openPop) bool { return !records.Has(lock) })
 	for _, pop := range l.pops {
-		if r.Serving() {
+		if r.Serving() || h.Closed() {
 			pop.age += h.tuning.Tick
 		}
 		if pop.age >= staleAge && pop.verdictAt <= r.Applied() {

@@ -10,8 +10,14 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// cutTimeout is longer than a node waits to be confirmed.
-const cutTimeout = 2 * time.Second
+const (
+	// cutTimeout is longer than a node waits to be confirmed.
+	cutTimeout = 2 * time.Second
+	// SurveyInterval is long enough between two surveys to find the busiest node.
+	SurveyInterval = 100 * time.Millisecond
+	// SurveyPatience, for one in a series of cuts, keeps a node that hangs from delaying the next for longer than its failover does.
+	SurveyPatience = 500 * time.Millisecond
+)
 
 // A cutLink is a cutNode that is reached over the network.
 type cutLink struct {
@@ -23,7 +29,11 @@ type cutLink struct {
 }
 
 func (l *cutLink) ends(ctx context.Context, hold time.Duration) ([]clustermap.LogPosition, error) {
-	reply, err := l.ask(ctx, transfer.Request{Verb: transfer.VerbEnds, Hold: hold})
+	request := transfer.Request{Verb: transfer.VerbEnds, Hold: hold}
+	if standby := &l.cluster.Map().Standby; standby.Role == clustermap.Yielding {
+		request.Map = standby.Changed // a node that has yet to hear of that still takes writes
+	}
+	reply, err := l.ask(ctx, request)
 	return reply.Ends, err
 }
 

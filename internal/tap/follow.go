@@ -40,6 +40,8 @@ type Follower struct {
 	Reader uint64
 	// Lease, if set, is how long they do so after the last request.
 	Lease time.Duration
+	// Renewal, if set, is how often a node is asked about the partitions of which the map has it as a backup.
+	Renewal time.Duration
 	// Full says that the sinks can take no more for now.
 	Full func() bool
 
@@ -55,7 +57,7 @@ func NewFollower(cluster Cluster, sinkOf func(p int) Sink) *Follower {
 	return f
 }
 
-// SetGoal names the latest cut, or none. Partitions that stand exactly there are not asked about, so without a Lease something else must keep their logs.
+// SetGoal names the latest cut, or none. Partitions that stand exactly there are not asked about, so something else must keep their logs.
 func (f *Follower) SetGoal(goal Cut) { f.goal.Store(&goal) }
 
 // Hurry has every node asked at once.
@@ -88,18 +90,20 @@ func WithEveryNode(ctx context.Context, c Cluster, work func(context.Context, cl
 }
 
 func (f *Follower) followNode(ctx context.Context, id clustermap.NodeID, link *Links) error {
-	receive := func(stream io.Reader) error { return f.receive(ctx, stream) }
-	for ctx.Err() == nil {
+	for renewedAt := (time.Time{}); ctx.Err() == nil; {
 		m, due, hurry := f.cluster.Map(), time.After(pollInterval), *f.hurry.Load()
-		if after := PositionsOn(m, id, f.wanted); len(after) > 0 {
-			first := rand.N(len(after)) // a node stops when its time is up
-			after = slices.Concat(after[first:], after[:first])
-			request := transfer.Request{Verb: transfer.VerbEntries, Reader: f.Reader, Hold: f.Lease, After: after}
-			if _, err := link.Exchange(ctx, f.cluster, m.Node(id).PeerAddr, request, receive); IsFinal(err) {
-				return err
-			} else if err != nil {
-				link.Close() // the patience is for partitions, which other nodes may take over
-			}
+		after := PositionsOn(m, id, f.wanted)
+		if time.Since(renewedAt) >= f.Renewal {
+			renewedAt = time.Now()
+		} else {
+			after = slices.DeleteFunc(after, func(at clustermap.LogPosition) bool { return m.Partitions[at.Partition].Leader.Node != id })
+		}
+		lost, err := f.ask(ctx, link, m.Node(id), transfer.VerbEntries, after)
+		if err == nil && len(lost) > 0 {
+			err = f.askBackups(ctx, link, id, lost)
+		}
+		if IsFinal(err) {
+			return err
 		}
 		select {
 		case <-ctx.Done():
@@ -108,6 +112,55 @@ func (f *Follower) followNode(ctx context.Context, id clustermap.NodeID, link *L
 		}
 	}
 	return nil
+}
+
+// askBackups looks for the entries that a primary has lost, and closes each sink that no other replica can help.
+func (f *Follower) askBackups(ctx context.Context, link *Links, primary clustermap.NodeID, lost []clustermap.LogPosition) error {
+	m := f.cluster.Map()
+	for _, node := range m.Nodes {
+		if node.ID == primary || node.Down || m.Level < clustermap.Level6 {
+			continue
+		}
+		var held, others []clustermap.LogPosition
+		for _, at := range lost {
+			if _, is := m.Partitions[at.Partition].Replica(node.ID); is {
+				held = append(held, at)
+			} else {
+				others = append(others, at)
+			}
+		}
+		if stillLost, err := f.ask(ctx, link, node, transfer.VerbOldEntries, held); IsFinal(err) {
+			return err
+		} else if err == nil {
+			lost = append(others, stillLost...)
+		}
+	}
+	for _, at := range lost {
+		if ctx.Err() != nil { // the backups may not have been asked
+			break
+		}
+		if err := f.sink(int(at.Partition)).Add(transfer.Chunk{After: at}); err != nil {
+			return Final(err)
+		}
+	}
+	return nil
+}
+
+// ask gives the sinks one node's entries, and returns the positions from which it can't go on.
+func (f *Follower) ask(ctx context.Context, link *Links, node *clustermap.Node, verb transfer.Verb, after []clustermap.LogPosition) (lost []clustermap.LogPosition, err error) {
+	if len(after) == 0 {
+		return nil, nil
+	}
+	first := rand.N(len(after)) // a node stops when its time is up
+	request := transfer.Request{Verb: verb, Reader: f.Reader, Hold: f.Lease, After: slices.Concat(after[first:], after[:first])}
+	_, err = link.Exchange(ctx, f.cluster, node.PeerAddr, request, func(stream io.Reader) (err error) {
+		lost, err = f.receive(ctx, stream)
+		return err
+	})
+	if err != nil {
+		link.Close()
+	}
+	return lost, err
 }
 
 func (f *Follower) wanted(p int) (after clustermap.Position, is bool) {
@@ -129,25 +182,28 @@ func PositionsOn(m *clustermap.Map, id clustermap.NodeID, position func(p int) (
 	return positions
 }
 
-func (f *Follower) receive(ctx context.Context, stream io.Reader) error {
+func (f *Follower) receive(ctx context.Context, stream io.Reader) (lost []clustermap.LogPosition, _ error) {
 	partitions := len(f.cluster.Map().Partitions)
 	for {
 		for f.Full() {
 			if !sleep(ctx, roomPoll) {
-				return ctx.Err()
+				return nil, ctx.Err()
 			}
 		}
 		chunk, err := transfer.ReadChunk(stream)
 		switch {
 		case errors.Is(err, io.EOF):
-			return nil
+			return lost, nil
 		case err != nil:
-			return err
+			return nil, err
 		case int(chunk.After.Partition) >= partitions:
-			return errors.New("it sent entries of an unknown partition")
-		}
-		if err := f.sink(int(chunk.After.Partition)).Add(chunk); err != nil {
-			return finalError{err}
+			return nil, errors.New("it sent entries of an unknown partition")
+		case len(chunk.Entries) == 0:
+			lost = append(lost, chunk.After)
+		default:
+			if err := f.sink(int(chunk.After.Partition)).Add(chunk); err != nil {
+				return nil, Final(err)
+			}
 		}
 	}
 }

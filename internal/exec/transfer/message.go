@@ -51,11 +51,13 @@ const (
 	VerbPlace
 	// VerbPops asks which provisional pops lack a verdict, and at which position.
 	VerbPops
+	// VerbOldEntries is VerbEntries for a log that the primary has lost. Any replica sends what it knows to be committed. It needs clustermap.Level6.
+	VerbOldEntries
 )
 
 // hasPayloads reports whether a request has Batches, and hasPositions whether it has Reader, Hold and After.
 func (v Verb) hasPayloads() bool  { return v == VerbFill || v == VerbRun }
-func (v Verb) hasPositions() bool { return v >= VerbBase && v <= VerbArchived }
+func (v Verb) hasPositions() bool { return v >= VerbBase && v <= VerbArchived || v == VerbOldEntries }
 
 func (v Verb) takes(payload []byte) bool {
 	if v == VerbRun {
@@ -77,7 +79,7 @@ type Request struct {
 	Batches [][]byte
 	// Reader is a random name for the command, under which logs are kept.
 	Reader uint64
-	// Hold is for VerbEnds, or lengthens the lease of VerbEntries. After is for VerbEntries and VerbArchived.
+	// Hold is for VerbEnds, or lengthens a lease. After is for VerbEntries and VerbArchived.
 	Hold  time.Duration
 	After []clustermap.LogPosition
 	// Archive is for VerbArchived. Without it the node forgets the archive.
@@ -121,7 +123,7 @@ func DecodeRequest(frame []byte) (Request, error) {
 			in.Fail()
 		}
 	}
-	if r.Verb < VerbCount || r.Verb == verbExport || r.Verb > VerbPops || r.Verb.hasPayloads() != (len(r.Batches) > 0) {
+	if r.Verb < VerbCount || r.Verb == verbExport || r.Verb > VerbOldEntries || r.Verb.hasPayloads() != (len(r.Batches) > 0) {
 		in.Fail()
 	}
 	return r, in.Err()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 
@@ -27,8 +28,7 @@ func (s *Server) explain(op *conn.Call) string {
 	case call.Moved:
 		return s.movedError(op.Slot, op.MovedTo)
 	case call.Unavailable:
-		s.unavailable.Add(1)
-		return errUnavailable
+		return s.unavailableError()
 	case call.Overloaded:
 		s.overloaded.Add(1)
 		op.NoteOverload()
@@ -50,12 +50,16 @@ func (s *Server) explain(op *conn.Call) string {
 	}
 }
 
+func (s *Server) unavailableError() string {
+	s.unavailable.Add(1)
+	return cmp.Or(s.currentMap().Standby.Role.Refusal(), errUnavailable)
+}
+
 func (s *Server) movedError(slot clustermap.Slot, target clustermap.NodeID) string {
 	layout := s.currentMap()
 	node := layout.Node(target)
 	if node == nil || layout.Hides(s.backend.Self(), target) {
-		s.unavailable.Add(1)
-		return errUnavailable
+		return s.unavailableError()
 	}
 	s.moved.Add(1)
 	host, port, _ := net.SplitHostPort(node.ClientAddr) // clients expect an IPv6 host without brackets
@@ -67,7 +71,7 @@ func (s *Server) movedError(slot clustermap.Slot, target clustermap.NodeID) stri
 func redirectTarget(layout *clustermap.Map, partition *clustermap.Partition, self clustermap.NodeID) clustermap.NodeID {
 	owner := topology.Owner(layout, partition)
 	_, isReplica := partition.Replica(self)
-	if owner == self || isReplica && partition.Phase != clustermap.Active {
+	if owner == self || isReplica && partition.Phase != clustermap.Active || !layout.Standby.Role.ServesClients() {
 		return 0
 	}
 	return owner

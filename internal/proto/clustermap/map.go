@@ -106,6 +106,9 @@ const (
 	Following
 )
 
+// FailsOver reports whether the phase is a step of a failover.
+func (p Phase) FailsOver() bool { return p == Sealing || p == Levelling }
+
 func (p Phase) String() string { return [...]string{"active", "sealing", "levelling", "following"}[p] }
 
 // Partition says who holds and leads one partition.

@@ -25,6 +25,20 @@ func (r Role) String() string {
 // ServesClients reports whether a cluster in this role may answer for any key.
 func (r Role) ServesClients() bool { return r == Serves || r == Promoting }
 
+// Refusal returns what a client is told by a cluster in this role, or "" if that serves. The request has not run.
+func (r Role) Refusal() string {
+	switch r {
+	case Follows:
+		return "CLUSTERDOWN this cluster is a standby, and serves nothing until it is promoted; the request was not run"
+	case Yielding:
+		return "CLUSTERDOWN this cluster is handing over to its standby; the request was not run"
+	case Replaced:
+		return "CLUSTERDOWN this cluster has been replaced by its standby, and serves nothing more; the request was not run"
+	default:
+		return ""
+	}
+}
+
 // Standby is a cluster's place in a pair. It is zero below Level6, and at a source that has only ever been followed.
 // docs/failover.md has the rules, S1 to S5.
 type Standby struct {
@@ -77,6 +91,8 @@ type Source struct {
 	PeerAddrs []string `cbor:"2,keyasint,omitempty"`
 	// Holders has the nodes of each partition's replicas, its leader or last primary first.
 	Holders [][]NodeID `cbor:"3,keyasint,omitempty"`
+	// Generation is the highest of its epochs'. Replicas take nothing of a later one, so that none has any of a promotion's.
+	Generation uint32 `cbor:"8,keyasint,omitempty"`
 }
 
 // A Cut is one instant of all of a cluster's partitions.

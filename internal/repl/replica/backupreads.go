@@ -38,7 +38,7 @@ type heardIndex struct {
 func (r *Replica) IsReadableBackup() bool {
 	h := r.host
 	inSync := r.lead == nil && r.config.Phase == clustermap.Active && slices.Contains(r.config.Backups(), h.self)
-	return inSync && !h.clusterMap.Restore.UnderWay() && !r.busy && !r.Unfit() && !h.machine.Warming(r.id)
+	return inSync && !h.closed && !h.clusterMap.Restore.UnderWay() && !r.busy && !r.Unfit() && !h.machine.Warming(r.id)
 }
 
 // An IndexStanding says whether a backup may show its present state to a read.

@@ -23,11 +23,11 @@ type logEnd struct {
 	at      clustermap.Position
 }
 
-// Ends notes where the log of each partition ends, if this node is its primary.
+// Ends notes where the log of each partition ends, if this node is its primary. In a switch that must have yielded.
 func (h *Host) Ends() *Ends {
 	e := &Ends{host: h}
 	for _, r := range h.replicas {
-		if r != nil && r.lead != nil && r.config.Phase == clustermap.Active {
+		if r != nil && r.lead != nil && r.config.Phase == clustermap.Active && (r.lead.yielded || h.clusterMap.Standby.Role != clustermap.Yielding) {
 			e.logs = append(e.logs, logEnd{r, r.lead, r.End()})
 		}
 	}

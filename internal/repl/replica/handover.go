@@ -183,7 +183,7 @@ func (r *Replica) finishHandover() {
 	if r.lead.handover.resigned || f == nil || !f.nearlyApplied() {
 		return
 	}
-	drained := f.synced == end && r.applied == end && !r.service.Pending().Requests
+	drained := f.synced == end && r.IsIdle()
 	if drained || r.host.limps() && f.sent == end {
 		r.resign(r.config.Successor, control.HandedOver)
 	}

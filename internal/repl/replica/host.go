@@ -42,6 +42,7 @@ type Host struct {
 	clock    clock
 	stalled  bool
 	cramped  bool // see SetCramped
+	closed   bool // see Closed
 	vitals   vitals.Monitor
 
 	clusterMap *clustermap.Map
@@ -76,6 +77,7 @@ type Host struct {
 	// reportEchoed is when, in milliseconds, the last report left that the controllers have answered.
 	reportEchoed int64
 	usageAt      time.Duration // when usage was last reported
+	holdingsAt   time.Duration // and a standby's holdings
 
 	tailBytes     int
 	tickets       uint64                 // see NextTicket
@@ -148,6 +150,9 @@ func (h *Host) SetMap(next *clustermap.Map) {
 		}
 		r.reconfigure()
 		concerned = true
+	}
+	if next.Standby.Changed != previous.Standby.Changed {
+		h.noteStandby(&previous.Standby)
 	}
 	if concerned {
 		// After a restart the node refuses older maps, so this one record stands for
@@ -316,7 +321,7 @@ func (h *Host) flushReport() {
 	sent.Level, sent.Unreached = h.clusterMap.Level, h.unreached
 	sent.Stopping, sent.DiskHung, sent.Clock = h.retiring, h.stalled, h.readClocks()
 	sent.Limp, sent.Monitoring, sent.Unready = h.vitals.Limp(), len(h.monitored) > 0, h.Unready()
-	sent.PeerMarks = h.marksOfSuspects()
+	sent.PeerMarks, sent.Holdings = h.marksOfSuspects(), h.holdings()
 	h.report, h.reportNow, h.reportedAt = control.Report{}, false, h.now
 	h.controllers.Report(&sent)
 }

@@ -18,6 +18,12 @@ func (h *Host) Offer(id clustermap.PartitionID, epoch clustermap.Epoch, from clu
 	if at.Seq < r.applied && !r.mayRewindTo(at, epoch) {
 		return false
 	}
+	r.replaceWith(snapshot, installed)
+	return true
+}
+
+func (r *Replica) replaceWith(snapshot Snapshot, installed func()) {
+	at := snapshot.Position()
 	// Entries after the snapshot may have been acknowledged, so they must stay.
 	keepLog := at.Seq >= r.applied && r.history.Holds(at)
 	r.writeLog()
@@ -30,7 +36,6 @@ func (h *Host) Offer(id clustermap.PartitionID, epoch clustermap.Epoch, from clu
 	}
 	// The sync also keeps a node whose log hangs from joining the set by a snapshot alone.
 	r.host.afterSync(func() { r.install(snapshot, keepLog, installed) })
-	return true
 }
 
 func (r *Replica) install(snapshot Snapshot, keepLog bool, installed func()) {
@@ -82,5 +87,5 @@ func (r *Replica) mayRewindTo(at clustermap.Position, epoch clustermap.Epoch) bo
 // Expects reports whether a snapshot from this sender is worth receiving.
 func (h *Host) Expects(id clustermap.PartitionID, epoch clustermap.Epoch, from clustermap.Member) bool {
 	r := h.Replica(id)
-	return r != nil && !r.busy && r.lead == nil && r.config.Epoch == epoch && r.config.Leader == from
+	return r != nil && !r.busy && !r.isDiscarded() && r.lead == nil && r.config.Epoch == epoch && r.config.Leader == from
 }

@@ -30,6 +30,7 @@ type leader struct {
 	heat        heat
 	change      *setChange
 	handover    handover
+	yielded     bool // see Yield
 	// watchesApplied is as WatchBackupsApplied last said.
 	watchesApplied bool
 	// voters are the peers of the counted followers. They are kept here so that a read need not visit those.
@@ -112,7 +113,7 @@ func (l *leader) neededFrom() (oldest clustermap.Seq) {
 func (r *Replica) Serving() bool {
 	l := r.lead
 	return l != nil && (r.config.Phase == clustermap.Active || broken.Rule("R10 the candidate serves before it is recorded")) && r.applied >= l.marker &&
-		!r.Unfit() && !l.handover.draining && r.onClock()
+		!r.Unfit() && !l.handover.draining && !r.host.closed && r.onClock()
 }
 
 // Propose logs a payload for which no client waits, if this node serves the partition.
@@ -163,7 +164,7 @@ func (r *Replica) durable(quorum int, counts func(*follower) bool) clustermap.Se
 
 func (r *Replica) stepLeader() {
 	l := r.lead
-	if l.settings != r.wantedSettings() && !l.handover.draining {
+	if l.settings != r.wantedSettings() && !r.Draining() {
 		r.proposeSettings()
 	}
 	if l.releases.areTold {
@@ -202,7 +203,7 @@ func (r *Replica) tickLeader() bool {
 // BetterElsewhere reports whether clients should be sent to another node. During a failover
 // they should not, since stock clients would give up within a second.
 func (r *Replica) BetterElsewhere() bool {
-	if r.since == 0 {
+	if r.since == 0 || r.host.closed {
 		return true
 	}
 	primary := r.host.peer(r.config.Leader.Node)
@@ -218,11 +219,11 @@ func (r *Replica) Marker() clustermap.Seq { return r.lead.marker }
 // ServesFrom returns the entry that a leader must have applied before its data may be read.
 func (r *Replica) ServesFrom() clustermap.Seq { return max(r.lead.marker, r.lead.clockFrom) }
 
-// Draining reports whether a leader has stopped taking requests, so as to hand over.
-func (r *Replica) Draining() bool { return r.lead.handover.draining }
+// Draining reports whether a leader has stopped taking requests, so as to hand over or to yield.
+func (r *Replica) Draining() bool { return r.lead.handover.draining || r.host.closed }
 
 // MayPropose is like Serving, but lasts into a handover, in which the requests that have started may need more entries.
 func (r *Replica) MayPropose() bool {
 	return r.lead != nil && !r.busy && r.config.Phase == clustermap.Active && r.applied >= r.lead.marker &&
-		!r.Unfit() && r.onClock() && !r.lead.handover.resigned
+		!r.Unfit() && r.onClock() && !r.lead.handover.resigned && !r.lead.yielded
 }

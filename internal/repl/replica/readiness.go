@@ -25,7 +25,7 @@ type readiness struct {
 func (r *Replica) reviewReadiness() (pending bool) {
 	h, state := r.host, &r.readiness
 	commit, waited := max(r.commit, r.follow.leaderCommit), h.now-state.goalAt
-	knowsCommit := r.lead != nil || r.follow.matched > 0
+	knowsCommit := r.lead != nil || r.follow.matched > 0 || r.pulls()
 	switch {
 	case r.busy || r.Unfit() || h.machine.Warming(r.id):
 		r.resetReadiness()
@@ -34,7 +34,7 @@ func (r *Replica) reviewReadiness() (pending bool) {
 	case knowsCommit:
 		keepsUp := r.applied >= commit || state.goal != 0 && waited <= readyLag
 		state.goal, state.goalAt = commit, h.now
-		r.setReady(state.ready || keepsUp && h.machine.Applied(r.id).Epoch == r.config.Epoch)
+		r.setReady(state.ready || keepsUp && (r.pulls() || h.machine.Applied(r.id).Epoch == r.config.Epoch))
 	}
 	return !state.ready && r.since != 0
 }

@@ -40,6 +40,9 @@ type Replica struct {
 	lead   *leader
 	follow following
 	seal   sealing
+	pull   pulling
+	// discardedFor is the assignment for which the copy has been deleted, for as long as that has it stay empty.
+	discardedFor clustermap.Version
 
 	readiness readiness
 	releases  releaseMark
@@ -124,6 +127,9 @@ func (r *Replica) reconfigure() {
 		r.stopLeading()
 		r.follow, r.seal = following{greet: true}, sealing{}
 	}
+	if assignment.Since != r.since {
+		r.pull = pulling{}
+	}
 	if config.Epoch.Generation() != previous.Epoch.Generation() {
 		r.service.Interrupt(HistoryRewritten)
 		r.commit, r.panickedAt = r.applied, clustermap.Position{} // history is being rewritten
@@ -131,10 +137,11 @@ func (r *Replica) reconfigure() {
 	r.config, r.since = config, assignment.Since
 	r.noteMembership(previous)
 	r.noteReplicas(previous)
-	if !assigned {
+	if r.mustDiscard(assignment) || !assigned {
 		r.drop()
 		return
 	}
+	r.returnToInstant()
 	if broken.Rule("R9 a backup cuts its log at its commit point") && config.Leader != h.self && config.Leader != previous.Leader && config.Leader.Node != 0 && r.commit < r.End().Seq {
 		r.cutLog(r.commit)
 	}
@@ -168,7 +175,7 @@ func (r *Replica) drop() {
 }
 
 func (r *Replica) receive(from *peer, m *message) {
-	if r.busy || m.epoch != r.config.Epoch { // R5
+	if r.busy || m.epoch != r.config.Epoch || r.isDiscarded() { // R5
 		return
 	}
 	switch {
@@ -238,6 +245,9 @@ func (r *Replica) Replicate() {
 	switch {
 	case r.lead != nil:
 		r.stepLeader()
+	case r.isDiscarded():
+	case r.pulls():
+		r.commitPulled()
 	case r.config.Phase == clustermap.Sealing:
 		r.stepSeal()
 	default:

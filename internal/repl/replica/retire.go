@@ -29,5 +29,5 @@ func (r *Replica) needsThisNode() bool {
 		node := h.clusterMap.Node(member.Node)
 		return member != h.self && node.Member() == member && !node.Down && !node.Stopping
 	}
-	return (r.lead != nil || r.config.Phase != clustermap.Active) && slices.ContainsFunc(r.config.InSync, staying)
+	return (r.lead != nil || r.config.Phase.FailsOver()) && slices.ContainsFunc(r.config.InSync, staying)
 }

@@ -15,10 +15,12 @@ const TapLease = 15 * time.Second
 type Tap struct {
 	host   *Host
 	reader uint64
+	// AtBackups has any replica answer with what it knows to be committed. A primary that is new to the partition lacks the older log.
+	AtBackups bool
 }
 
 // Tap returns that of the reader with the given random name.
-func (h *Host) Tap(reader uint64) Tap { return Tap{h, reader} }
+func (h *Host) Tap(reader uint64) Tap { return Tap{host: h, reader: reader} }
 
 // Keep has the log keep the entries after a position for TapLease, whether this replica leads or follows.
 // It replaces the reader's last Keep for that partition. The log's hard limit overrides it, and so does SetCramped.
@@ -53,20 +55,30 @@ func (h *Host) SetCramped(cramped bool) {
 }
 
 // Unread returns the last committed entry, if this node is the primary and has any after a position.
-// lost says that its log cannot go on from there: it has been trimmed, or rewritten by a forced recovery.
+// lost says that its log cannot go on from there: it has been trimmed, or rewritten by a forced recovery. With AtBackups, it says that there is nothing.
 func (t Tap) Unread(after clustermap.LogPosition) (through clustermap.Seq, lost bool) {
 	r := t.host.Replica(after.Partition)
+	if t.AtBackups {
+		if r != nil && !r.busy {
+			through, _ = r.unread(after.Position)
+		}
+		return through, through == 0
+	}
 	if r == nil || r.lead == nil || r.config.Phase != clustermap.Active || r.config.Epoch < after.Epoch {
 		return 0, false
 	}
-	if !r.history.Holds(after.Position) {
+	return r.unread(after.Position)
+}
+
+func (r *Replica) unread(after clustermap.Position) (through clustermap.Seq, lost bool) {
+	if !r.history.Holds(after) {
 		return 0, true
 	}
 	through = min(r.commit, r.synced)
 	if through <= after.Seq {
 		return 0, false
 	}
-	if oldest := t.host.log.Oldest(r.id); oldest == 0 || oldest > after.Seq+1 {
+	if oldest := r.host.log.Oldest(r.id); oldest == 0 || oldest > after.Seq+1 {
 		return 0, true
 	}
 	return through, false

@@ -32,8 +32,6 @@ const (
 	waitingLimit = 64 << 20
 	// cutPatience is how long a cut waits for a partition whose entries have stopped coming.
 	cutPatience = time.Second
-	// surveyPatience keeps a node that hangs from delaying the next cut for longer than its failover does.
-	surveyPatience = 500 * time.Millisecond
 )
 
 // ArchiveOptions configure Archive.
@@ -264,7 +262,7 @@ func (a *archiver) tryCut(ctx context.Context) (takenCut, error) {
 	if len(a.missingBases()) > 0 || !a.clock.isSet() {
 		return takenCut{}, errNotReady
 	}
-	surveying, cancel := context.WithTimeout(ctx, surveyPatience)
+	surveying, cancel := context.WithTimeout(ctx, tap.SurveyPatience)
 	defer cancel()
 	knowsBusiest, err := a.cutter.Survey(surveying)
 	if err != nil {

@@ -23,8 +23,6 @@ const (
 	maxBases, maxRenewals = 20, 3
 	// leastRenewed is the size up to which a spool is replayed, however small its base is.
 	leastRenewed = 256 << 10
-	// surveyInterval is how long the nodes are watched to find the busiest.
-	surveyInterval = 100 * time.Millisecond
 )
 
 // A capture gathers from a running cluster what one share of a backup of one instant is made from.
@@ -139,7 +137,7 @@ func (c *capture) tryCut(ctx context.Context) (vote, error) {
 	if _, err := c.cutter.Survey(ctx); err != nil {
 		return vote{}, err
 	}
-	sleep(ctx, surveyInterval)
+	sleep(ctx, tap.SurveyInterval)
 	if _, err := c.cutter.Survey(ctx); err != nil {
 		return vote{}, err
 	}
