@@ -32,7 +32,9 @@ func (e *Engine) Apply(id clustermap.PartitionID, entry *call.Entry, c *call.Cal
 
 func (x *execution) apply() error {
 	p, tx, c := x.partition, x.tx, x.call
-	x.ageRequestIDs(p, tx, x.entry.Time)
+	if c.Kind != call.Settings || p.Settings().Level < sinceIDHolds { // the settings may hold the IDs' time
+		x.ageRequestIDs(p, tx, x.entry.Time)
+	}
 	switch c.Kind {
 	case call.Command:
 		tx.RunOn(x.coroutine)
@@ -79,7 +81,7 @@ func (e *Engine) applySettings(p *values.Partition, tx *values.Tx, c *call.Call,
 	default:
 		tx.ResetClock(now, settings.ClockStepped-last.ClockStepped)
 	}
-	tx.RequestIDs().Follow(now, e.retention) // for a partition that was at level zero until now
+	tx.RequestIDs().Follow(settings.IDHold.Time(now), e.retention)
 	return settings.Level.CheckSupported()
 }
 

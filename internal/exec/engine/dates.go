@@ -18,7 +18,18 @@ func (e *Engine) ageRequestIDs(p *values.Partition, tx *values.Tx, now int64) {
 		tx.RequestIDs().Advance(now, e.retention)
 		return
 	}
-	tx.RequestIDs().Follow(now, e.retention)
+	tx.RequestIDs().Follow(idTime(p, now), e.retention)
+}
+
+// idTime returns the time by which a partition's request IDs age.
+func idTime(p *values.Partition, now int64) int64 { return p.Settings().IDHold.Time(now) }
+
+func (e *Engine) lookUpID(p *values.Partition, request *idtable.Request, now int64) (idtable.Outcome, *idtable.Reply, error) {
+	return p.RequestIDs().Lookup(request, idTime(p, now), e.retention)
+}
+
+func (e *Engine) mayRefuseID(p *values.Partition, date, now int64) bool {
+	return p.RequestIDs().MayRefuse(date, idTime(p, now), e.retention)
 }
 
 // misdated returns the reason why a call's request ID keeps it out of the log, or "".
@@ -37,7 +48,7 @@ func (e *Engine) misdated(c *call.Call, p *values.Partition, now int64) command.
 		}
 		return command.Error(dating.RefuseAhead())
 	}
-	if !ids.MayRefuse(c.ID.Time, now, e.retention) {
+	if !e.mayRefuseID(p, c.ID.Time, now) {
 		return ""
 	}
 	if _, generated := c.ID.Era(); generated && e.outcomeOf(c, p, now) == idtable.Expired {
@@ -54,7 +65,7 @@ func (e *Engine) AdmitsID(id clustermap.PartitionID, requestID []byte, now int64
 	}
 	p := e.store.Partition(id)
 	ids := p.RequestIDs()
-	return !isOldDate(p, parsed.Time) && !ids.MayRefuse(parsed.Time, now, e.retention) && !ids.Crowded(parsed.Time)
+	return !isOldDate(p, parsed.Time) && !e.mayRefuseID(p, parsed.Time, now) && !ids.Crowded(parsed.Time)
 }
 
 func (e *Engine) isTooFarAhead(date, now int64) bool {

@@ -17,7 +17,7 @@ import (
 func (e *Engine) Due(id clustermap.PartitionID, now int64) bool {
 	p := e.store.Partition(id)
 	idsDue, hasIDs := p.RequestIDs().TickDue(e.retention)
-	return (hasIDs && idsDue <= now) || mayHaveOverdueKeys(p, now)
+	return (hasIDs && idsDue <= idTime(p, now)) || mayHaveOverdueKeys(p, now)
 }
 
 // NeedsTime reports whether a call may ask for the time, set an expiry, or look at a key that has one. It looks no further than Prepare.

@@ -56,6 +56,8 @@ const (
 	sincePivotsWriteOnTime = clustermap.Level6
 	// See stackAtLevel5.
 	sinceOwnTimesInStacks = clustermap.Level6
+	// An entry of settings ages the request IDs before it takes effect.
+	sinceIDHolds = clustermap.Level6
 )
 
 // noteLevelsLeft carries over what a partition has noted about its old levels into its next settings, and adds to that as it leaves one.

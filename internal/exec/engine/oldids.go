@@ -122,7 +122,7 @@ func (e *Engine) Recall(id clustermap.PartitionID, c *call.Call, now int64, repl
 		return false
 	}
 	p := e.store.Partition(id)
-	outcome, stored, err := p.RequestIDs().Lookup(&e.requestsOf(c, p.Settings().Level)[0], now, e.retention)
+	outcome, stored, err := e.lookUpID(p, &e.requestsOf(c, p.Settings().Level)[0], now)
 	if err != nil || outcome != idtable.Stored || !stored.AtHand() {
 		return false
 	}

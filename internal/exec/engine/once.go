@@ -57,11 +57,11 @@ func digestOf(c *call.Call) *idtable.Digest {
 
 // lookUp decides what becomes of a call with these requests, and returns its stored reply if it has one.
 func (e *Engine) lookUp(p *values.Partition, requests []idtable.Request, now int64) (idtable.Outcome, *idtable.Reply, error) {
-	outcome, stored, err := p.RequestIDs().Lookup(&requests[0], now, e.retention)
+	outcome, stored, err := e.lookUpID(p, &requests[0], now)
 	if err != nil || outcome != idtable.New || len(requests) == 1 {
 		return outcome, stored, err
 	}
-	outcome, _, err = p.RequestIDs().Lookup(&requests[1], now, e.retention)
+	outcome, _, err = e.lookUpID(p, &requests[1], now)
 	if outcome != idtable.New {
 		outcome = idtable.Reused
 	}
@@ -108,11 +108,11 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 func (x *execution) earlierRefusal(c *call.Call, request *idtable.Request, now int64) (idtable.Outcome, *idtable.Reply, error) {
 	p := x.partition
 	if namesItsScript(c, p) {
-		if outcome, stored, err := p.RequestIDs().Lookup(new(request.OfUnknownScript()), now, x.retention); outcome == idtable.Stored || err != nil {
+		if outcome, stored, err := x.lookUpID(p, new(request.OfUnknownScript()), now); outcome == idtable.Stored || err != nil {
 			return outcome, stored, err
 		}
 	}
-	outcome, stored, err := p.RequestIDs().Lookup(new(request.OfRefusal()), now, x.retention)
+	outcome, stored, err := x.lookUpID(p, new(request.OfRefusal()), now)
 	if outcome != idtable.Stored || err != nil {
 		return idtable.New, nil, err
 	}
@@ -179,7 +179,7 @@ func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idt
 		if lacksScript {
 			refusal = requests[0].OfUnknownScript()
 		}
-		outcome, _, err := p.RequestIDs().Lookup(&refusal, now, x.retention)
+		outcome, _, err := x.lookUpID(p, &refusal, now)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -181,5 +182,32 @@ func TestUndoneBlockDropsNoReply(t *testing.T) {
 	n.expect(pop, popped)
 	n.expect(drop+"; STRICT STRLEN {q}name", "*[+OK :2]")
 	n.expect(pop, "-DROPPED")
+	n.expectSameOnBackup()
+}
+
+func TestResendsCountOnceHoweverLateThePromotion(t *testing.T) {
+	const buy = "ONCEKEY {t}gems receipt KEEP 60; INCR {t}gems"
+	n, retention := newNode(t, engine.Options{}), engine.DefaultIDRetention.Milliseconds()
+	n.expect(once("ran", "INCR k"), ":1")
+	n.expect(buy, "*[+OK :1]")
+	promoted := clustermap.Map{IDRetention: engine.DefaultIDRetention}
+	promoted.Standby.Promotion = clustermap.Promotion{Instant: n.now + 1000, At: n.now + 6*retention}
+	n.now = promoted.Standby.Promotion.At
+	n.changeSettings(func(s *clustermap.Settings) { s.IDHold = promoted.Settings().IDHold })
+
+	fresh := fmt.Sprintf("ONCE %d-fresh INCR other", n.now)
+	for range 2 {
+		n.tickIfDue(false)
+		n.expect(once("ran", "INCR k"), ":1")
+		n.expect(once("lost", "INCR k"), ":2")
+		n.expect(buy, "*[+OK :1]")
+		n.expect(fresh, ":1")
+		n.now = promoted.Standby.Promotion.At + retention - 1
+		n.reopen()
+	}
+	n.now++
+	n.expect(fresh, ":1")
+	n.expect(once("ran", "INCR k"), "-IDEXPIRED")
+	n.expect(once("never-sent", "INCR k"), "-IDEXPIRED")
 	n.expectSameOnBackup()
 }

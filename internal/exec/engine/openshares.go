@@ -125,7 +125,7 @@ func (x *execution) repeatOpenShare() error {
 	if x.reply == nil {
 		return nil
 	}
-	outcome, stored, err := x.partition.RequestIDs().Lookup(new(x.requestOfShare(x.call.Step.Keep)), x.entry.Time, x.retention)
+	outcome, stored, err := x.lookUpID(x.partition, new(x.requestOfShare(x.call.Step.Keep)), x.entry.Time)
 	if err != nil || outcome != idtable.Stored {
 		return err
 	}

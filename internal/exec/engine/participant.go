@@ -115,7 +115,7 @@ func (x *execution) vote(lock *twophase.Lock) (twophase.Outcome, error) {
 	}
 	if c.RequestID != nil && !broken.Rule("T10 a retry in another order runs") { // T10
 		requests := x.requestsOfStep(c)
-		outcome, _, err := x.partition.RequestIDs().Lookup(&requests[len(requests)-1], x.entry.Time, x.retention)
+		outcome, _, err := x.lookUpID(x.partition, &requests[len(requests)-1], x.entry.Time)
 		if err != nil || outcome == idtable.Stored || outcome == idtable.Reused {
 			x.out.Error(errIDReused)
 			return twophase.Refused, err

@@ -200,7 +200,7 @@ func (x *execution) refusesWithdrawn(c *call.Call) (refused bool, err error) {
 	if c.PopName == nil {
 		return false, nil
 	}
-	outcome, _, err := x.partition.RequestIDs().Lookup(new(attemptOf(twophase.StepOfPop(&c.Call))), x.entry.Time, x.retention)
+	outcome, _, err := x.lookUpID(x.partition, new(attemptOf(twophase.StepOfPop(&c.Call))), x.entry.Time)
 	if refused = outcome == idtable.Stored; refused {
 		x.out.Error(errPopWithdrawn)
 	}

@@ -56,7 +56,7 @@ func (e *Engine) admitStep(c *call.Call, p *values.Partition, now int64, reply *
 	case s.Kind.Settles():
 		e.grantFor(c, p)
 		return true, true
-	case now != 0 && ids.MayRefuse(s.Name().Time, now, e.retention) && e.isForgotten(s, p, now):
+	case now != 0 && e.mayRefuseID(p, s.Name().Time, now) && e.isForgotten(s, p, now):
 		refuse(reply, command.Error(dating.RefuseExpired()))
 	case s.Restores != 0 && s.Restores != e.restores():
 		refuse(reply, errVotesVoid)
@@ -97,7 +97,7 @@ func findBoard(c *call.Call, p *values.Partition) (place int) {
 }
 
 func (e *Engine) isForgotten(s *twophase.Step, p *values.Partition, now int64) bool {
-	outcome, _, _ := p.RequestIDs().Lookup(new(attemptOf(s)), now, e.retention) // Apply reports an error
+	outcome, _, _ := e.lookUpID(p, new(attemptOf(s)), now) // Apply reports an error
 	return outcome == idtable.Expired
 }
 
@@ -177,7 +177,7 @@ func adoptShare(c *call.Call, lock *twophase.Lock) {
 
 // isNewAttempt reports whether the slot has neither seen the step's attempt, nor forgotten its date.
 func (x *execution) isNewAttempt() (bool, error) {
-	outcome, _, err := x.partition.RequestIDs().Lookup(new(attemptOf(x.call.Step)), x.entry.Time, x.retention)
+	outcome, _, err := x.lookUpID(x.partition, new(attemptOf(x.call.Step)), x.entry.Time)
 	return outcome == idtable.New && err == nil, err
 }
 

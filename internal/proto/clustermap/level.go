@@ -105,6 +105,8 @@ type Settings struct {
 	HashesAgreed Seq
 	// Events are the map's, from Level6 on. The partition dates them.
 	Events PackedEvents
+	// IDHold follows a promotion, from Level6 on.
+	IDHold IDHold
 	// DiskGrant is what is left of the last grant. Entries of their own set it, so it is zero in one of settings.
 	DiskGrant DiskGrant
 }
@@ -139,6 +141,7 @@ func (m *Map) Settings() Settings {
 		CallVisits:       callVisits,
 		SortedSetBytes:   LargestSortedSet(smallest),
 		Events:           m.Events.Pack(),
+		IDHold:           m.Standby.Promotion.idHold(m.IDRetention),
 	}
 }
 
@@ -146,14 +149,17 @@ func (m *Map) Settings() Settings {
 // The cache is a growing part of a large budget, since the node's other needs stop growing.
 func LargestSortedSet(memory int64) int64 { return max(memory*37/100, memory*7/16-145<<20) }
 
-// eventsFlag is added to the encoded level of settings that have Events.
-const eventsFlag = 1 << 15
+// These are added to the encoded level of settings that have Events, or an IDHold.
+const eventsFlag, idHoldFlag = 1 << 15, 1 << 14
 
 // Append appends the fields as varints. A new field goes last but for the grant, and comes with a new level.
 func (s Settings) Append(dst []byte) []byte {
 	level := s.Level
 	if s.Events != "" {
 		level |= eventsFlag
+	}
+	if s.IDHold != (IDHold{}) {
+		level |= idHoldFlag
 	}
 	dst = wire.AppendUint(dst, uint64(level), uint64(s.StoredReplyBytes), uint64(s.ClockEpoch),
 		uint64(s.CallBytes), uint64(s.CallVisits), uint64(s.SortedSetBytes), s.LastOldVersion, uint64(s.ClockStepped))
@@ -164,6 +170,9 @@ func (s Settings) Append(dst []byte) []byte {
 	}
 	if s.Events != "" {
 		dst = wire.AppendBytes(dst, string(s.Events))
+	}
+	if level&idHoldFlag != 0 {
+		dst = wire.AppendUint(dst, uint64(s.IDHold.At), uint64(s.IDHold.Until))
 	}
 	if s.DiskGrant.Given {
 		dst = s.DiskGrant.Append(dst)
@@ -185,8 +194,8 @@ func ParseSettings(data []byte) (Settings, error) {
 		CallBytes: int64(next()), CallVisits: int64(next()), SortedSetBytes: int64(next()), LastOldVersion: next(),
 		ClockStepped: int64(next()), LeastSetBack: int64(next()),
 	}
-	hasEvents := settings.Level&eventsFlag != 0
-	if settings.Level &^= eventsFlag; settings.Level >= Level5 {
+	hasEvents, hasIDHold := settings.Level&eventsFlag != 0, settings.Level&idHoldFlag != 0
+	if settings.Level &^= eventsFlag | idHoldFlag; settings.Level >= Level5 {
 		settings.VersionLead, settings.Level4Ended, settings.OldHashVersion = next(), int64(next()), next()
 		settings.HashesAgreed = Seq(next())
 	}
@@ -195,6 +204,9 @@ func ParseSettings(data []byte) (Settings, error) {
 		if _, err := settings.Events.Unpack(); err != nil {
 			return settings, err
 		}
+	}
+	if hasIDHold {
+		settings.IDHold = IDHold{At: int64(in.Uint()), Until: int64(in.Uint())}
 	}
 	if in.Len() > 0 {
 		settings.DiskGrant = ReadDiskGrant(&in)

@@ -1,6 +1,10 @@
 package clustermap
 
-import "lanternfall.example/tallow/internal/base/wire"
+import (
+	"time"
+
+	"lanternfall.example/tallow/internal/base/wire"
+)
 
 // Role is a cluster's part in a pair, of which one takes writes and the other is its standby.
 type Role uint8
@@ -81,6 +85,25 @@ type Promotion struct {
 	Generation uint32 `cbor:"3,keyasint,omitempty"`
 	// Switched says that the source had stopped first, so that nothing was lost.
 	Switched bool `cbor:"4,keyasint,omitempty"`
+}
+
+// An IDHold stops the time by which request IDs age at a promotion's instant, until one retention after the order. However long
+// the operator took, a resend then finds its reply if it ran, and is still young enough to run if it was lost.
+type IDHold struct{ At, Until int64 }
+
+// Time returns the IDs' time when the cluster's is now.
+func (h IDHold) Time(now int64) int64 {
+	if now < h.Until {
+		return min(now, h.At)
+	}
+	return now
+}
+
+func (p Promotion) idHold(retention time.Duration) IDHold {
+	if p.Instant == 0 {
+		return IDHold{}
+	}
+	return IDHold{At: p.Instant, Until: max(p.At, p.Instant) + retention.Milliseconds()}
 }
 
 // Source says where a standby's replicas pull from.

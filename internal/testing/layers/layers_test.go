@@ -33,7 +33,7 @@ var mayImport = map[string][]string{
 	"front/gateway":   {"base", "sys", "proto", "pubsub", "script", "front", "client", "copies", "data/changes", "data/idtable"},
 	"client":          {"base", "proto", "pubsub"},
 	"tap":             {"base", "proto", "exec/transfer", "repl/peer"},
-	"node":            {"base", "sys", "proto", "pubsub", "script", "data", "exec", "repl", "serve", "controlplane", "front"},
+	"node":            {"base", "sys", "proto", "pubsub", "script", "data", "exec", "repl", "tap", "serve", "controlplane", "front"},
 	"tools":           {"base", "sys", "proto", "data", "exec", "repl", "tap", "controlplane", "front", "client", "node"},
 	"cmd":             {"base", "sys", "proto", "data", "exec", "repl", "serve", "controlplane", "front", "client", "node", "tools"},
 }
