@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,6 +27,9 @@ import (
 func plainTypes() []kong.Option {
 	options := []kong.Option{
 		kong.KindMapper(reflect.String, trimmed(readString)),
+		kong.TypeMapper(reflect.TypeFor[verbatim](), exact(readString)),
+		kong.TypeMapper(reflect.TypeFor[localPath](), exact(readText)),
+		kong.TypeMapper(reflect.TypeFor[backupPath](), exact(readText)),
 		kong.KindMapper(reflect.Bool, switchMapper{}),
 		kong.TypeMapper(reflect.TypeFor[time.Duration](), trimmed(readDuration)),
 		kong.TypeMapper(reflect.TypeFor[time.Time](), trimmed(readTime)),
@@ -37,14 +41,22 @@ func plainTypes() []kong.Option {
 	return options
 }
 
-func trimmed(read func(text string, target reflect.Value) error) kong.MapperFunc {
+func exact(read func(text string, target reflect.Value) error) kong.MapperFunc {
 	return func(ctx *kong.DecodeContext, target reflect.Value) error {
-		var text string
-		if err := ctx.Scan.PopValueInto("value", &text); err != nil {
+		token, err := ctx.Scan.PopValue("value") // PopValueInto would replace bytes that are not UTF-8
+		if err != nil {
 			return err
 		}
-		return read(strings.TrimSpace(text), target)
+		return read(token.String(), target)
 	}
+}
+
+func trimmed(read func(text string, target reflect.Value) error) kong.MapperFunc {
+	return exact(func(text string, target reflect.Value) error { return read(strings.TrimSpace(text), target) })
+}
+
+func readText(text string, target reflect.Value) error {
+	return target.Addr().Interface().(encoding.TextUnmarshaler).UnmarshalText([]byte(text))
 }
 
 func readString(text string, target reflect.Value) error {
@@ -137,12 +149,6 @@ func (s *byteSize) UnmarshalText(text []byte) error {
 
 // verbatim is a key or a password. Other programs use the same bytes, so it is taken as it is.
 type verbatim string
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (v *verbatim) UnmarshalText(text []byte) error {
-	*v = verbatim(text)
-	return nil
-}
 
 // nodeName is a node's name, which keeps its case since its folder and the map record it.
 type nodeName string

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternfall.example/tallow/internal/controlplane/placement"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -16,8 +15,8 @@ import (
 const (
 	// These leave room for a peak of twice as much. More than mostUsefulCores add no requests for one slot.
 	opsPerCore, mostUsefulCores = 15_000, 8
-	// A slot with fewer than leastExchanges is not what fills a machine.
-	leastExchanges = 10_000
+	// A slot with fewer than leastExchanges brings under a fifth of the packets that a small machine is comfortable with.
+	leastExchanges = 4_000
 	// Fewer than leastEdges would take no more clients than the primary and its backups can, and would add a hop.
 	leastEdges = 3
 	// leastIdle is the cores that a node must have to spare.
@@ -69,23 +68,29 @@ func (d *Director) watchSlots(loads map[clustermap.Slot]control.SlotUsage) (slot
 	return slots
 }
 
-// wouldHelp reports whether a node would bring a machine with CPU and memory to spare, which has no part in the slot yet.
+// wouldHelp reports whether a node would bring a machine with CPU to spare, which has no part in the slot yet.
+// It needs no memory for that: an edge without room for a copy still takes its clients' packets.
 func (p *edgePlan) wouldHelp(node *clustermap.Node) bool {
 	m := p.state.Map
 	besideEdge := slices.ContainsFunc(p.edges, func(edge clustermap.Edge) bool { return m.Node(edge.Node).Machine == node.Machine })
 	hasCPU := !node.Bar.IsLimp() && p.nodes[node.ID-1].cpu.Idle >= leastIdle
-	return !besideEdge && !p.besideReplica(node) && hasCPU && !placement.Cramps(p.sizes[p.partition.ID].needsMemory, node)
+	return !besideEdge && !p.besideReplica(node) && hasCPU
 }
 
 // callsForEdges reports whether a slot's clients take too much of its primary's CPU or packets. Edges take its
 // reads and its packets, so writes in deep pipelines, such as those that fill a board, don't count.
 func (p *edgePlan) callsForEdges(load control.SlotUsage) bool {
 	primary := p.state.Map.Node(p.partition.Primary().Node)
-	spared, usage := max(load.Reads, load.Exchanges), p.nodes[primary.ID-1].usage
+	spared := max(load.Reads, load.Exchanges)
 	if p.hot.Wanted > 0 { // half will do, so that edges don't come and go. They have relieved the machine, so that says nothing
 		return spared > comfortableOps(primary)/2 || load.Exchanges > leastExchanges/2
 	}
-	return spared > comfortableOps(primary) || load.Exchanges > leastExchanges && usage != nil && usage.Packets > clustermap.ComfortablePackets(primary.Cores)
+	return spared > comfortableOps(primary) || load.Exchanges > leastExchanges && p.isShortOfPackets(primary)
+}
+
+func (d *Director) isShortOfPackets(node *clustermap.Node) bool {
+	usage := d.nodes[node.ID-1].usage
+	return usage != nil && usage.Packets > clustermap.ComfortablePackets(node.Cores)
 }
 
 // edgesFor returns how many edges some load calls for, with one to spare, as far as the cluster has machines for them.

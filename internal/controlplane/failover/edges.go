@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"lanternfall.example/tallow/internal/controlplane/placement"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -196,9 +195,10 @@ func (p *edgePlan) drawbacks(node *clustermap.Node) []int {
 	return []int{
 		p.grade(node.ID),
 		demerit(node.Machine == m.Node(p.partition.Primary().Node).Machine),
-		demerit(placement.Cramps(p.sizes[p.partition.ID].needsMemory, node)),
+		demerit(p.sizes[p.partition.ID].needsMemory > node.Memory),
 		demerit(p.besideReplica(node)),
 		p.count(func(edge clustermap.Edge) bool { return m.Node(edge.Node).Machine == node.Machine }),
+		demerit(p.isShortOfPackets(node)),
 		otherSlots,
 	}
 }

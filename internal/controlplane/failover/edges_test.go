@@ -19,9 +19,10 @@ var (
 // An event is a fleet with one busy slot, whose nodes report on their work as edges. Each has one core, and its own machine.
 type event struct {
 	fleet
-	// load and packets are reported by the primary.
-	load    control.SlotUsage
-	packets int64
+	// load, packets and needsMemory are reported by the primary. The machines of flooded nodes have as many packets.
+	load                 control.SlotUsage
+	packets, needsMemory int64
+	flooded              []clustermap.NodeID
 	// have is each node's map. A stale node gets no new one.
 	have                   map[clustermap.NodeID]*clustermap.Map
 	stale, filling, cutOff map[clustermap.NodeID]bool
@@ -62,6 +63,9 @@ func (e *event) reportFrom(node *clustermap.Node) *control.Report {
 	if load := e.load; node.ID == e.primary() {
 		load.Slot, load.Key = eventSlot, eventKey
 		report.Usage.Slots, report.Usage.Packets = []control.SlotUsage{load}, e.packets
+		report.Usage.Partitions = []control.PartitionUsage{{Partition: m.PartitionOf(eventSlot).ID, NeedsMemory: e.needsMemory}}
+	} else if slices.Contains(e.flooded, node.ID) {
+		report.Usage.Packets = e.packets
 	}
 	if isEdgeIn(m, node.ID) {
 		report.Edges = []control.EdgeReport{{Slot: eventSlot, AsOf: m.Version, CutOff: e.cutOff[node.ID], Filling: e.filling[node.ID]}}
@@ -239,8 +243,8 @@ func TestLoadBringsEdgesAndTheyOutlastIt(t *testing.T) {
 		{load: lone(12_000), packets: 80_000, lasts: 2 * steadyAfter, edges: 3},
 		{load: lone(60_000), lasts: 2 * steadyAfter, edges: 5},
 		{load: lone(900_000), lasts: 2 * steadyAfter, edges: 9},
-		{load: lone(6_000), lasts: 9 * time.Minute, edges: 9},
-		{load: lone(6_000), lasts: 2 * time.Minute, edges: 3},
+		{load: lone(3_000), lasts: 9 * time.Minute, edges: 9},
+		{load: lone(3_000), lasts: 2 * time.Minute, edges: 3},
 		{lasts: 11 * time.Minute},
 	} {
 		e.load, e.packets = step.load, step.packets
@@ -257,6 +261,24 @@ func TestLoadBringsEdgesAndTheyOutlastIt(t *testing.T) {
 	e.mustOrder(Order{Hot: &HotOrder{Key: eventKey, Auto: true}})
 	e.run(time.Minute)
 	e.expectEdges(5, 5)
+}
+
+// The finale's updates come ten to a packet, and its board takes most of a node's memory.
+func TestAFinaleThatFillsItsMachinesNetworkGetsEdgesWherePacketsAreSpare(t *testing.T) {
+	e := newEvent(t, 12)
+	m := e.state.Map
+	for _, node := range m.Nodes {
+		if _, isReplica := m.PartitionOf(eventSlot).Replica(node.ID); !isReplica && len(e.flooded) < 6 {
+			e.flooded = append(e.flooded, node.ID)
+		}
+	}
+	e.load, e.packets = control.SlotUsage{OpsPerSecond: 30_000, Reads: 10_000, Exchanges: 9_400}, 82_000
+	e.needsMemory = max(m.Node(e.primary()).Memory*4/5, 1)
+	e.run(2 * steadyAfter)
+	e.expectEdges(3, 3)
+	if slices.ContainsFunc(e.open(), func(node clustermap.NodeID) bool { return slices.Contains(e.flooded, node) }) {
+		t.Errorf("the edges are %v, although the machines of %v are full", e.open(), e.flooded)
+	}
 }
 
 func TestASmallClusterGetsNoEdgesByItself(t *testing.T) {
