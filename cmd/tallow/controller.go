@@ -8,6 +8,7 @@ import (
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/controlplane/failover"
+	"lanternfall.example/tallow/internal/tools/admin"
 )
 
 type controllerCommand struct {
@@ -50,5 +51,6 @@ func (c controllerCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if config.Credentials, err = c.Cluster.memberCredentials(host); err != nil {
 		return err
 	}
+	config.OpenPeer = func(controllers []string) controller.Peer { return admin.NewClient(controllers, config.Credentials) }
 	return controller.Serve(ctx, config)
 }

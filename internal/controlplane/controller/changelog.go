@@ -23,6 +23,9 @@ func logChanges(logger *slog.Logger, before *clustermap.Map, delta *clustermap.D
 	if delta.Level != before.Level {
 		logger.Info("feature level raised", "feature_level", delta.Level)
 	}
+	if standby := delta.Standby; standby != nil && standby.Role != before.Standby.Role {
+		logger.Warn("the cluster's role has changed", "role", standby.Role, "term", standby.Term, "peer", standby.Seeds)
+	}
 	for _, node := range delta.Nodes {
 		switch old := before.Node(node.ID); {
 		case old == nil || old.Incarnation != node.Incarnation:
@@ -47,7 +50,7 @@ func logChanges(logger *slog.Logger, before *clustermap.Map, delta *clustermap.D
 	var sealed, nominated, activated int
 	for _, p := range delta.Partitions {
 		switch old := before.Partitions[p.ID]; {
-		case p.Epoch == old.Epoch && p.Phase == old.Phase:
+		case p.Epoch == old.Epoch && p.Phase == old.Phase, p.Phase == clustermap.Following:
 		case p.Phase == clustermap.Sealing:
 			sealed++
 		case p.Phase == clustermap.Levelling:

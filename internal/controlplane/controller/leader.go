@@ -229,6 +229,9 @@ func (l *leader) applied(before *clustermap.Map, outcome failover.Outcome) {
 		l.keeper = clock.NewKeeper(c.now, c.state.Map)
 	}
 	l.director.Observe(c.now)
+	if before.Standby.Promotion != c.state.Map.Standby.Promotion {
+		l.keeper.KeepTime()
+	}
 	l.keeper.Observe(c.state.Map)
 	if c.state.Map != before {
 		delta := c.state.Map.Since(before.Version)
@@ -250,6 +253,7 @@ func (l *leader) view(request *AdminRequest) *View {
 	view := &View{Map: state.Map.Since(request.Have), Health: l.director.Health(l.core.now), Failovers: maps.Clone(state.Failovers)}
 	view.Clocks, view.Attendance = l.keeper.Status(l.core.now, state.Map), l.director.Attendance(l.core.now)
 	view.Doubts, view.Newcomers = l.director.Doubts(), state.NewNodes()
+	view.Time, view.PeerTrouble = l.keeper.Anchor().TimeAt(l.core.now), l.director.PeerTrouble()
 	if request.Detail {
 		view.Laggards = state.Laggards()
 		view.Goals, view.Outlook = slices.Clone(state.Goals), l.director.Outlook()

@@ -141,6 +141,9 @@ type View struct {
 	Doubts map[clustermap.PartitionID][]clustermap.NodeID `cbor:",omitempty"`
 	// Newcomers are as [failover.State.NewNodes] has them.
 	Newcomers []clustermap.NodeID `cbor:",omitempty"`
+	// Time is the cluster's in Unix milliseconds, or zero. PeerTrouble is as [failover.Director.PeerTrouble] has it.
+	Time        int64  `cbor:",omitempty"`
+	PeerTrouble string `cbor:",omitempty"`
 	// Halted is why the controllers change nothing, if that is so.
 	Halted string `cbor:",omitempty"`
 }

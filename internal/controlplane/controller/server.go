@@ -39,7 +39,9 @@ type Config struct {
 	// Marks is where the log's mark is kept, outside Dir.
 	Marks  marks.Places
 	Policy failover.Policy
-	Logger *slog.Logger
+	// OpenPeer returns a client of another cluster's controllers. Without it the cluster can't be a standby.
+	OpenPeer func(controllers []string) Peer
+	Logger   *slog.Logger
 }
 
 // server gives a Core its network. One goroutine runs the Core; the links'
@@ -59,6 +61,7 @@ type server struct {
 	members []*peer.Queue
 	nodes   map[LinkID]*peer.Queue
 	admins  map[LinkID]chan<- *AdminReply
+	liaison liaison
 }
 
 // Serve runs a controller until ctx ends or its disk fails.
@@ -147,6 +150,7 @@ func (s *server) run(ctx context.Context, listener *peer.Listener) error {
 		if err := s.core.Advance(now); err != nil {
 			return err
 		}
+		s.keepLiaison(ctx, &links)
 	}
 }
 

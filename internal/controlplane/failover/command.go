@@ -51,6 +51,8 @@ type Command struct {
 	Reachable []clustermap.NodeID `cbor:",omitempty"`
 	// Edges change those of hot slots. They need Level6.
 	Edges []EdgeChange `cbor:",omitempty"`
+	// Standby is what has come of following a source. It needs Level6.
+	Standby *StandbyNews `cbor:",omitempty"`
 	// Clock sets the cluster's time anew.
 	Clock *clustermap.ClockChange `cbor:",omitempty"`
 	Order *Order                  `cbor:",omitempty"`
@@ -59,7 +61,7 @@ type Command struct {
 }
 
 func (c *Command) empty() bool {
-	return c.Found == 0 && c.Level == 0 && c.NodeHas == 0 && c.Balanced == 0 && c.Order == nil && c.Clock == nil &&
+	return c.Found == 0 && c.Level == 0 && c.NodeHas == 0 && c.Balanced == 0 && c.Order == nil && c.Clock == nil && c.Standby == nil &&
 		len(c.Marks)+len(c.Present)+len(c.Vouched)+len(c.Liveness)+len(c.Registrations)+len(c.SetChanges)+len(c.Inquests)+len(c.Introduced)+
 			len(c.Deposals)+len(c.Tallies)+len(c.Handovers)+len(c.Stopping)+len(c.Barrings)+len(c.Moves)+len(c.Dormant)+len(c.Reachable)+len(c.Edges) == 0
 }
@@ -104,11 +106,12 @@ type Tally struct {
 
 // Order is an operator's request. It is carried out whole or refused whole.
 type Order struct {
-	Init    *Init        `cbor:",omitempty"`
-	Restore *RestoreStep `cbor:",omitempty"`
-	Hot     *HotOrder    `cbor:",omitempty"`
-	Home    *HomeOrder   `cbor:",omitempty"`
-	Events  *EventsOrder `cbor:",omitempty"`
+	Init    *Init         `cbor:",omitempty"`
+	Restore *RestoreStep  `cbor:",omitempty"`
+	Hot     *HotOrder     `cbor:",omitempty"`
+	Home    *HomeOrder    `cbor:",omitempty"`
+	Events  *EventsOrder  `cbor:",omitempty"`
+	Standby *StandbyOrder `cbor:",omitempty"`
 	// Users replace the map's, if those were last changed at the same version.
 	Users *clustermap.Users `cbor:",omitempty"`
 	// UsersEra, if set, must be the map's era for that, from Level5 on.

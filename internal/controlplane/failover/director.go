@@ -38,6 +38,7 @@ type Director struct {
 	askedAt    time.Time        // since when it has waited for each node's first report
 	nodes      []nodeWatch      // node n at index n-1
 	partitions []partitionWatch // by ID
+	standby    standbyWatch
 	slots      map[clustermap.Slot]*slotWatch
 
 	registrations []control.Registration
@@ -248,7 +249,10 @@ func (d *Director) review(command *Command) {
 	command.Barrings, command.Present, command.Introduced = d.newBars(), d.present(), d.introduced()
 	command.Dormant = d.fallenDormant()
 	d.reviewDoubts(command)
-	d.reviewEdges(command)
+	command.Standby = d.reviewStandby()
+	if d.state.Map.Standby.Role != clustermap.Follows {
+		d.reviewEdges(command)
+	}
 	for _, p := range d.partitionsToReview() {
 		d.reviewPartition(command, p)
 	}

@@ -123,7 +123,7 @@ func (d *Director) traffic() traffic {
 			continue
 		}
 		nodes, awaited := d.involved(p.ID, goal.Target)
-		joining := func(node clustermap.NodeID) bool { return node != p.Leader.Node && !d.state.keptOut(p, node) }
+		joining := func(node clustermap.NodeID) bool { return node != nodes[0] && !d.state.keptOut(p, node) }
 		canEnd := len(awaited) == 0 && goal.Target.Check(m) == nil && len(goal.Target) == m.Copies() && !d.wouldLose(p, goal.Target.Preferred())
 		if canEnd || slices.ContainsFunc(nodes, joining) || broken.Rule("repair a move that waits for a node takes room") {
 			busy.add(nodes, d.laneOf(p.ID, goal.Cause), d.sizes[p.ID].bytes)
@@ -137,6 +137,9 @@ func (d *Director) traffic() traffic {
 func (d *Director) involved(id clustermap.PartitionID, target placement.Target) (nodes []clustermap.NodeID, awaited placement.Target) {
 	m := d.state.Map
 	p := m.Partitions[id]
+	if p.Phase == clustermap.Following {
+		return d.involvedInPulling(p, target)
+	}
 	if p.Phase == clustermap.Sealing || d.silent(p.Leader.Node) {
 		return nil, nil
 	}
@@ -188,7 +191,7 @@ func (d *Director) settleHot() (settled []Retarget) {
 func (d *Director) goalFor(move placement.Move) Goal {
 	m, target := d.state.Map, move.To
 	leader := m.Node(m.Partitions[move.Partition].Leader.Node)
-	hasHeir := move.Cause == placement.Repair && !slices.Contains(target, move.From.Preferred()) && slices.Contains(target, leader.ID)
+	hasHeir := move.Cause == placement.Repair && leader != nil && !slices.Contains(target, move.From.Preferred()) && slices.Contains(target, leader.ID)
 	if hasHeir && !d.standsInForHome(leader.ID, target.Preferred()) {
 		target = target.LedBy(m, leader)
 	}

@@ -114,6 +114,10 @@ func (d *Director) reviewDoubts(command *Command) {
 		case !held:
 		case len(d.awaited(w, absentees)) == 0:
 			command.Vouched = append(command.Vouched, p.ID)
+		case p.Phase == clustermap.Following: // it has no log of its own to ask about
+			if d.canDoWithout(absentees, p) {
+				command.Vouched = append(command.Vouched, p.ID)
+			}
 		case d.canDoWithout(absentees, p):
 			d.holdInquest(command, p)
 		}

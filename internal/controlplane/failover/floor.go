@@ -70,6 +70,9 @@ func (f Failover) withAnswers(m *clustermap.Map, p *clustermap.Partition, answer
 	if f.Least != nil && !broken.Rule("R15 an inquest asks only the set") {
 		f.keepToInquest(m, p)
 	}
+	if instant, promoted := promotedFrom(m, p); promoted && f.Floor != nil && f.Floor.Less(instant) && !broken.Rule("S5 a replica that lacks the instant may lead") {
+		f.Floor = &instant
+	}
 	return &f
 }
 
@@ -104,7 +107,7 @@ func (f *Failover) recordedAnswers(members []clustermap.Member, needed int) []An
 	if broken.Rule("R6 all four backups must answer") {
 		needed = len(members)
 	}
-	if len(answers) < needed {
+	if len(answers) < needed || needed < 0 { // a standby's set may be smaller than a quorum
 		return nil
 	}
 	slices.SortFunc(answers, func(a, b Answer) int { return a.End.Compare(b.End) })

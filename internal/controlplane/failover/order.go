@@ -16,6 +16,14 @@ func (e *edit) obey(order *Order, unixSeconds int64) error {
 	if order.Init != nil {
 		return e.initialise(order.Init, cmp.Or(order.Copies, clustermap.LeastCopies))
 	}
+	if order.Standby != nil {
+		return e.obeyStandby(order.Standby, unixSeconds)
+	}
+	if order.Restore != nil || order.Users != nil || order.Hot != nil {
+		if err := CheckServes(e.Map); err != nil {
+			return err
+		}
+	}
 	if order.Restore != nil {
 		return e.stepRestore(order.Restore)
 	}

@@ -6,7 +6,7 @@ import "lanternfall.example/tallow/internal/proto/clustermap"
 // replica that is up and could lead has answered that it is damaged or has panicked. It is the last that one has reached.
 func StoppedEntry(m *clustermap.Map, p *clustermap.Partition, f *Failover) (at clustermap.Position, found bool) {
 	switch p.Phase {
-	case clustermap.Active:
+	case clustermap.Active, clustermap.Following:
 		return at, false
 	case clustermap.Levelling: // a candidate that has stopped was chosen because no other has its log (R8)
 		answer, _ := firstAnswer(p.Leader.Node, f.Latest)

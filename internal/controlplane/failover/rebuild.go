@@ -37,6 +37,9 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 	if !hasNoUsers(m.Level) { // they replace any that a node has from another history
 		m.Users.Changed = m.Version
 	}
+	if m.Standby.Changed != 0 {
+		m.Standby.Changed = m.Version
+	}
 
 	s := NewState()
 	s.Map = &m
@@ -74,6 +77,9 @@ func rebuild(base *clustermap.Map, offers []*control.Offer, after clustermap.Ver
 			m.Partitions[id].ExtraQuorum = 0
 		}
 		s.Failovers[p.ID].Saved = savedSet(base, p)
+		if p.Phase == clustermap.Following {
+			s.rebuildFollowing(p)
+		}
 	}
 	if !takesNoCensus(m.Level) {
 		s.doubtBase(base, offers)

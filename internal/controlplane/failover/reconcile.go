@@ -30,7 +30,7 @@ func (e *edit) reconcile(id clustermap.PartitionID) {
 	}
 	preferred := e.Map.Node(goal.Target.Preferred())
 	led := p.Phase == clustermap.Active && (p.Leader.Node == preferred.ID || preferred.Bar != clustermap.NoBar)
-	if (led || !goal.Prompt) && len(e.Map.Partitions[id].Replicas) == len(goal.Target) && !e.isGrowing(p) {
+	if (led || !goal.Prompt || p.Phase == clustermap.Following) && len(e.Map.Partitions[id].Replicas) == len(goal.Target) && !e.isGrowing(p) {
 		*goal = Goal{Target: goal.Target, Pinned: goal.Pinned}
 	}
 }
@@ -51,7 +51,7 @@ func (e *edit) replicasFor(p *clustermap.Partition) []clustermap.Replica {
 	for _, node := range target {
 		replica, assigned := p.Replica(node)
 		if !assigned {
-			replica = clustermap.Replica{Node: node, Since: e.before.Version + 1}
+			replica = clustermap.Replica{Node: node, Since: e.before.Version + 1, Discard: p.Phase == clustermap.Following}
 		}
 		replica.Leaving = false
 		replicas = append(replicas, replica)

@@ -45,6 +45,7 @@ func (e *edit) register(r control.Registration) (clustermap.Member, error) {
 			e.depose(Deposal{Partition: p.ID, Epoch: p.Epoch, Reason: control.Restarted})
 		}
 	}
+	e.discardOldFolder(node.ID, r)
 	e.noteParting(node.ID, formerMachine)
 	e.wake(node.ID)
 	e.welcomeBack(node.ID)

@@ -119,6 +119,9 @@ func (s *State) Apply(command *Command) Outcome {
 		outcome.Admissions = append(outcome.Admissions, Admission{Boot: registration.Boot, Member: member, Err: err})
 	}
 	each(command.Vouched, e.release)
+	if command.Standby != nil {
+		e.noteStandbyNews(command.Standby)
+	}
 	each(command.Dormant, e.markDormant)
 	each(command.SetChanges, e.changeSet)
 	each(command.Deposals, e.depose)
@@ -131,6 +134,7 @@ func (s *State) Apply(command *Command) Outcome {
 	if command.Order != nil {
 		outcome.OrderErr = e.obey(command.Order, command.OrderedAt)
 	}
+	e.endPromotion()
 	e.reconcileChanged()
 	e.retire()
 	outcome.Endings = e.endings

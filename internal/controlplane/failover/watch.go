@@ -46,6 +46,7 @@ type partitionWatch struct {
 	// primary is the last active one, and formerPrimary the node that was before it.
 	primary, formerPrimary clustermap.NodeID
 
+	holders     []holder
 	answers     []Answer
 	setChange   *SetChange
 	resignation *Deposal
@@ -71,7 +72,7 @@ func (d *Director) hearOfPartitions(report *control.Report) {
 	for _, a := range report.Answers {
 		if p := d.state.partition(a.Partition); p != nil && p.Epoch == a.Epoch && p.Phase == clustermap.Sealing {
 			d.hearAnswer(p, Answer{
-				From: report.From, End: a.End, Unfit: a.Unfit, LogFrom: a.LogFrom, Backlogged: a.Backlogged, PanickedAt: a.PanickedAt,
+				From: report.From, End: usableEnd(d.state.Map, p, a.End), Unfit: a.Unfit, LogFrom: a.LogFrom, Backlogged: a.Backlogged, PanickedAt: a.PanickedAt,
 				IntactSince: d.state.intactSince(p, report.From, a.End),
 			})
 		}
@@ -86,6 +87,7 @@ func (d *Director) hearOfPartitions(report *control.Report) {
 			d.watch(p).resignation, d.nextReview = &r, time.Time{}
 		}
 	}
+	d.hearHoldings(report)
 	if report.Usage != nil {
 		d.hearCopies(report.From, report.Usage.Copies)
 		d.hearSizes(report.From, report.Usage.Partitions)

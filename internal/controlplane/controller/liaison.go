@@ -1,0 +1,212 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"lanternfall.example/tallow/internal/controlplane/failover"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/repl/peer"
+)
+
+// This file is the leader's dealings with the other cluster of a pair. A standby's watches its source's map,
+// and asks for cuts (S1). A promoted cluster's tells its old source that it has been replaced.
+
+const (
+	cutInterval = time.Second
+	// peerPollInterval is how often the other controllers are asked, and how soon a cut that failed is tried again.
+	peerPollInterval = 250 * time.Millisecond
+	// hurriedCutInterval is for a source that has stopped its writes for a switch.
+	hurriedCutInterval = 50 * time.Millisecond
+	cutTimeout         = 5 * time.Second
+)
+
+// A Peer is a client of another cluster's controllers.
+type Peer interface {
+	// Visit has them carry out the order, if there is one, and returns their map.
+	Visit(ctx context.Context, order *failover.Order) (*clustermap.Map, error)
+	Close()
+}
+
+// Director returns the leader's, or nil if this controller does not lead.
+func (c *Core) Director() *failover.Director {
+	if c.leader == nil {
+		return nil
+	}
+	return c.leader.director
+}
+
+// A liaison is the goroutines that work for one director, role and list of addresses.
+type liaison struct {
+	director *failover.Director
+	began    clustermap.Version
+	seeds    []string
+	stop     context.CancelFunc
+}
+
+// keepLiaison starts and stops it. It runs on the Core's goroutine.
+func (s *server) keepLiaison(ctx context.Context, group *sync.WaitGroup) {
+	m, director, old := s.core.state.Map, s.core.Director(), s.liaison
+	if old.director == director && old.began == m.Standby.Began && slices.Equal(old.seeds, m.Standby.Seeds) {
+		return
+	}
+	if old.stop != nil {
+		old.stop()
+	}
+	s.liaison = liaison{director: director, began: m.Standby.Began, seeds: m.Standby.Seeds}
+	if director == nil || s.config.OpenPeer == nil {
+		return
+	}
+	ctx, s.liaison.stop = context.WithCancel(ctx)
+	tell := func(news func(*failover.Director)) {
+		s.post(func(time.Time) {
+			if ctx.Err() == nil {
+				news(director)
+			}
+		})
+	}
+	switch {
+	case m.Standby.Role == clustermap.Follows:
+		watch := &sourceWatch{server: s, tell: tell, yields: make(chan struct{}, 1)}
+		group.Go(func() { watch.watchMap(ctx, m.Standby.Seeds) })
+		group.Go(func() { watch.takeCuts(ctx) })
+	case failover.OwesNotice(m):
+		group.Go(func() {
+			s.visitPeer(ctx, m.Standby.Seeds, failover.Notice(m), func(_ *clustermap.Map, err error) {
+				tell(func(d *failover.Director) { d.HearNotice(err) })
+			})
+		})
+	}
+}
+
+// visitPeer asks the other controllers again and again, until ctx ends.
+func (s *server) visitPeer(ctx context.Context, seeds []string, order *failover.Order, hear func(*clustermap.Map, error)) {
+	for ctx.Err() == nil {
+		client := s.config.OpenPeer(seeds) // anew after an error, since a client keeps to one history
+		for err := error(nil); err == nil && ctx.Err() == nil; sleepFor(ctx, peerPollInterval, nil) {
+			var m *clustermap.Map
+			m, err = client.Visit(ctx, order)
+			hear(m, err)
+		}
+		client.Close()
+	}
+}
+
+func sleepFor(ctx context.Context, length time.Duration, wake <-chan struct{}) {
+	select {
+	case <-ctx.Done():
+	case <-wake:
+	case <-time.After(length):
+	}
+}
+
+// A sourceWatch takes cuts apart from the map, so that they go on while the source's controllers are down.
+type sourceWatch struct {
+	server *server
+	tell   func(func(*failover.Director))
+	latest atomic.Pointer[clustermap.Map]
+	yields chan struct{}
+}
+
+func (w *sourceWatch) watchMap(ctx context.Context, seeds []string) {
+	var source *failover.SourceMap
+	w.server.visitPeer(ctx, seeds, nil, func(m *clustermap.Map, err error) {
+		if err != nil {
+			w.tell(func(d *failover.Director) { d.HearSource(nil, err) })
+			return
+		}
+		before := w.latest.Load()
+		if m != before {
+			source = failover.SourceMapOf(m)
+		}
+		heard := source
+		w.tell(func(d *failover.Director) { d.HearSource(heard, nil) })
+		if w.latest.Store(m); before == nil || before.Standby.Changed != m.Standby.Changed {
+			select {
+			case w.yields <- struct{}{}:
+			default:
+			}
+		}
+	})
+}
+
+// takeCuts keeps to one node for as long as its link works, since that node learns how long the others must be held.
+func (w *sourceWatch) takeCuts(ctx context.Context) {
+	var link *peer.Conn
+	defer func() {
+		if link != nil {
+			_ = link.Close()
+		}
+	}()
+	for pause := cutInterval; ctx.Err() == nil; sleepFor(ctx, pause, w.yields) {
+		m, began := w.latest.Load(), time.Now()
+		if m == nil {
+			continue
+		}
+		cut, err := w.askForCut(ctx, m, &link)
+		w.tell(func(d *failover.Director) { d.HearCut(cut, err) })
+		switch {
+		case m.Standby.Role == clustermap.Yielding && (err != nil || cut.Yield != m.Standby.Changed):
+			pause = hurriedCutInterval
+		case err != nil:
+			pause = peerPollInterval
+		default:
+			pause = cutInterval - time.Since(began)
+		}
+	}
+}
+
+func (w *sourceWatch) askForCut(ctx context.Context, m *clustermap.Map, link **peer.Conn) (*clustermap.Cut, error) {
+	ctx, cancel := context.WithTimeout(ctx, cutTimeout)
+	defer cancel()
+	var err error
+	if *link == nil {
+		if *link, err = w.dialAnyNode(ctx, m); err != nil {
+			return nil, err
+		}
+	}
+	reply, err := exchangeCut(ctx, *link, control.CutRequest{Map: m.Version})
+	switch {
+	case err != nil:
+		_ = (*link).Close()
+		*link = nil
+		return nil, fmt.Errorf("ask a node of the source for a cut: %w", err)
+	case reply.Cut == nil:
+		return nil, errors.New("the source has no cut: " + reply.Error)
+	}
+	return reply.Cut, nil
+}
+
+func (w *sourceWatch) dialAnyNode(ctx context.Context, m *clustermap.Map) (*peer.Conn, error) {
+	nodes := slices.DeleteFunc(slices.Clone(m.Nodes), func(node *clustermap.Node) bool { return node.Down || node.Removed || node.Stopping })
+	if len(nodes) == 0 {
+		return nil, errors.New("no node of the source is up")
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	stamp := m.Stamp()
+	return peer.Dial(ctx, nodes[rand.N(len(nodes))].PeerAddr, w.server.config.Credentials, peer.Hello{
+		Purpose: control.CutPurpose, Cluster: fmt.Sprintf("%016x", uint64(m.Cluster)), Sender: "a standby", Era: uint64(stamp.Era), Version: uint64(stamp.Version),
+	})
+}
+
+func exchangeCut(ctx context.Context, link *peer.Conn, request control.CutRequest) (reply control.CutReply, err error) {
+	defer context.AfterFunc(ctx, func() { _ = link.Close() })()
+	frame, _ := cbor.Marshal(request) // this type always encodes
+	if err := link.WriteFrame(frame); err != nil {
+		return reply, err
+	}
+	if frame, err = link.ReadFrame(); err != nil {
+		return reply, err
+	}
+	return reply, cbor.Unmarshal(frame, &reply)
+}

@@ -1,0 +1,119 @@
+package failover
+
+import (
+	"slices"
+
+	"lanternfall.example/tallow/internal/base/broken"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
+)
+
+// This file has what the controllers of a standby replicate while it follows. instants.go decides it.
+
+// StandbyNews is a command's part about the other cluster of a pair.
+type StandbyNews struct {
+	Source *SourceMap `cbor:",omitempty"`
+	// Instant is a cut that a majority of each partition's replicas holds (S3).
+	Instant *clustermap.Cut `cbor:",omitempty"`
+	Horizon clustermap.Ends `cbor:",omitempty"`
+	Upkeep  []Upkeep        `cbor:",omitempty"`
+	// Told says that the source that this cluster has replaced knows it.
+	Told bool `cbor:",omitempty"`
+}
+
+// Upkeep does for one partition what its leader would.
+type Upkeep struct {
+	Partition clustermap.PartitionID `cbor:"1,keyasint,omitempty"`
+	// InSync, if set, replaces the set. Arrived says that it is the whole target, and that each member holds the instant.
+	InSync  []clustermap.Member `cbor:"2,keyasint,omitempty"`
+	Arrived bool                `cbor:"3,keyasint,omitempty"`
+	// Discard lists the replicas that are to be deleted, and Discarded those that have been.
+	Discard   []clustermap.NodeID `cbor:"4,keyasint,omitempty"`
+	Discarded []clustermap.NodeID `cbor:"5,keyasint,omitempty"`
+}
+
+func (e *edit) noteStandbyNews(news *StandbyNews) {
+	each(news.Upkeep, e.keepUp)
+	if news.Told && OwesNotice(e.Map) {
+		e.changeStandby().Seeds = nil
+	}
+	if e.Map.Standby.Role != clustermap.Follows {
+		return
+	}
+	if news.Source != nil {
+		e.adopt(news.Source)
+	}
+	if news.Instant != nil && isOnward(e.Map, news.Instant.Ends) {
+		standby := e.changeStandby()
+		standby.Instant, standby.Horizon = news.Instant, nil
+	}
+	if news.Horizon != nil && isOnward(e.Map, news.Horizon) {
+		e.changeStandby().Horizon = news.Horizon
+	}
+}
+
+// isOnward reports whether a cut includes all that replicas may have been let apply.
+func isOnward(m *clustermap.Map, ends clustermap.Ends) bool {
+	standby := &m.Standby
+	for p, end := range ends {
+		if standby.Instant != nil && end.Less(standby.Instant.Ends[p]) || standby.Horizon != nil && end.Less(standby.Horizon[p]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (e *edit) keepUp(u Upkeep) {
+	for _, node := range u.Discarded {
+		// A process that has registered meanwhile may be on another folder.
+		if e.Map.Node(node).Incarnation == e.before.Node(node).Incarnation {
+			e.setDiscard(u.Partition, node, false)
+		}
+	}
+	for _, node := range u.Discard {
+		e.setDiscard(u.Partition, node, true)
+	}
+	if u.InSync == nil {
+		return
+	}
+	p := e.changePartition(u.Partition)
+	if p.InSync = u.InSync; e.Map.Quorum() < p.Quorum() || len(p.InSync) >= e.Map.Copies() {
+		p.ExtraQuorum = uint8(e.Map.Quorum() - 1)
+	}
+	if u.Arrived {
+		p.Replicas = slices.DeleteFunc(slices.Clone(p.Replicas), func(r clustermap.Replica) bool { return r.Leaving })
+	}
+}
+
+// setDiscard also renames the copy, so that nothing that the node has said of the old one counts.
+func (e *edit) setDiscard(id clustermap.PartitionID, node clustermap.NodeID, discard bool) {
+	p := e.changePartition(id)
+	p.Replicas = slices.Clone(p.Replicas)
+	for i := range p.Replicas {
+		if replica := &p.Replicas[i]; replica.Node == node {
+			replica.Discard, replica.Since = discard, p.Changed
+		}
+	}
+}
+
+// discardOldFolder is for a node that starts on a folder from before the cluster gave up its own data.
+func (e *edit) discardOldFolder(node clustermap.NodeID, r control.Registration) {
+	if known := r.Stamp().Version; known == 0 || known >= e.Map.Standby.Emptied || broken.Rule("S2 an old folder keeps its own entries") {
+		return
+	}
+	for _, p := range e.Map.Partitions {
+		if _, assigned := p.Replica(node); assigned {
+			e.setDiscard(p.ID, node, true)
+		}
+	}
+}
+
+// rebuildFollowing undoes a rebuild's seal. Nodes save each instant before they act on it, so the newest map has the last that counts.
+func (s *State) rebuildFollowing(saved *clustermap.Partition) {
+	p := s.Map.Partitions[saved.ID]
+	p.Phase, p.InSync, p.Former = clustermap.Following, saved.InSync, nil
+	for i := len(saved.Replicas); i < len(p.Replicas); i++ {
+		p.Replicas[i].Discard = true // nothing says what such a copy holds
+	}
+	delete(s.Failovers, p.ID)
+}

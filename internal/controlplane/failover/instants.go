@@ -1,0 +1,298 @@
+package failover
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"lanternfall.example/tallow/internal/base/broken"
+	"lanternfall.example/tallow/internal/controlplane/placement"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
+)
+
+// This file is the director's part at a standby. It compares the source's cuts with what the replicas hold,
+// to find the next instant (S3) and the copies that may be given up (S4).
+
+const (
+	// lagPatience is how long a replica stays in the set without the instant.
+	lagPatience = 4 * time.Second
+	// denseCuts is how many of the newest cuts are all kept. Of twice as many every second one is, and so on.
+	denseCuts = 8
+)
+
+// standbyWatch is what has been heard of the other cluster, since this one took its role.
+type standbyWatch struct {
+	began  clustermap.Version
+	source *SourceMap
+	// cuts are those that may yet become the instant, oldest first, and taken counts all.
+	cuts  []pendingCut
+	taken uint
+	told  bool
+	// These are why the last attempts failed, if they did.
+	sourceErr, cutErr error
+}
+
+type pendingCut struct {
+	*clustermap.Cut
+	number uint
+	// lacking is the partition that was last found to lack it.
+	lacking int
+}
+
+// holder is the last word of a node on its copy of one partition.
+type holder struct {
+	control.Holding
+	from clustermap.Member
+	// keptUpAt is when it last held the instant.
+	keptUpAt time.Time
+}
+
+func (d *Director) standbyWatch() *standbyWatch {
+	if began := d.state.Map.Standby.Began; d.standby.began != began {
+		d.standby = standbyWatch{began: began}
+	}
+	return &d.standby
+}
+
+// HearSource takes the source's map, or why it could not be had.
+func (d *Director) HearSource(source *SourceMap, err error) {
+	w := d.standbyWatch()
+	if w.sourceErr = err; err != nil {
+		return
+	}
+	if w.source, w.sourceErr = source, CheckSource(d.state.Map, source); w.sourceErr != nil {
+		w.source = nil
+	}
+	d.nextReview = time.Time{}
+}
+
+// HearCut takes the source's newest cut, or why there is none. It ignores one until the source's map has been accepted.
+func (d *Director) HearCut(cut *clustermap.Cut, err error) {
+	w := d.standbyWatch()
+	if w.cutErr = err; err != nil || w.source == nil || len(cut.Ends) != len(d.partitions) {
+		return
+	}
+	w.taken++
+	w.cuts = slices.DeleteFunc(append(w.cuts, pendingCut{Cut: cut, number: w.taken}), func(old pendingCut) bool {
+		return (w.taken-old.number)>>bits.TrailingZeros(old.number) >= denseCuts
+	})
+	d.nextReview = time.Time{}
+}
+
+// HearNotice takes the outcome of giving [Notice] to the source that this cluster has replaced.
+func (d *Director) HearNotice(err error) {
+	w := d.standbyWatch()
+	w.told, w.sourceErr = err == nil, err
+}
+
+// PeerTrouble says why the last attempt to reach the other cluster failed, or is empty.
+func (d *Director) PeerTrouble() string {
+	if err := cmp.Or(d.standbyWatch().sourceErr, d.standby.cutErr); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+func (d *Director) hearHoldings(report *control.Report) {
+	if len(report.Holdings) == 0 || report.Have < d.state.Map.Standby.Began {
+		return
+	}
+	for _, holding := range report.Holdings {
+		p := d.state.partition(holding.Partition)
+		if p == nil {
+			continue
+		}
+		w := d.watch(p)
+		i := slices.IndexFunc(w.holders, func(h holder) bool { return h.from.Node == report.From.Node })
+		if i < 0 {
+			i, w.holders = len(w.holders), append(w.holders, holder{keptUpAt: w.since})
+		}
+		w.holders[i].Holding, w.holders[i].from = holding, report.From
+	}
+	if soon := d.now.Add(4 * busyReviewInterval); soon.Before(d.nextReview) {
+		d.nextReview = soon
+	}
+}
+
+// holderOf returns what a node that is being heard says of its present copy, or nil.
+func (d *Director) holderOf(p *clustermap.Partition, replica clustermap.Replica) *holder {
+	holders := d.watch(p).holders
+	for i := range holders {
+		h := &holders[i]
+		if h.from.Node == replica.Node && (h.Since == replica.Since || broken.Rule("S4 a copy counts after it was discarded")) &&
+			d.state.Map.Current(h.from) && !d.silent(replica.Node) {
+			return h
+		}
+	}
+	return nil
+}
+
+// machinesWhere counts those with a copy of p that matches, and is not to be discarded.
+func (d *Director) machinesWhere(p *clustermap.Partition, matches func(*holder) bool) int {
+	machines := make([]string, 0, 2*clustermap.MostCopies)
+	for _, replica := range p.Replicas {
+		machine := d.state.Map.Node(replica.Node).Machine
+		if h := d.holderOf(p, replica); h != nil && !replica.Discard && matches(h) && !slices.Contains(machines, machine) {
+			machines = append(machines, machine)
+		}
+	}
+	return len(machines)
+}
+
+func (d *Director) reviewStandby() *StandbyNews {
+	m, w := d.state.Map, d.standbyWatch()
+	if m.Standby.Changed == 0 {
+		return nil
+	}
+	news, instant := StandbyNews{Told: w.told && OwesNotice(m)}, m.Standby.Instant
+	if m.Standby.Role == clustermap.Follows {
+		if w.source != nil && (m.Standby.Source == nil || w.source.Routes.Version > m.Standby.Source.Version) && CheckSource(m, w.source) == nil {
+			news.Source = w.source
+		}
+		if news.Instant = d.nextInstant(); news.Instant == nil {
+			news.Horizon = d.nextHorizon()
+		}
+		instant = cmp.Or(news.Instant, instant)
+	}
+	for _, p := range m.Partitions {
+		if u := d.upkeep(p, instant); u.InSync != nil || len(u.Discard)+len(u.Discarded) > 0 {
+			news.Upkeep = append(news.Upkeep, u)
+		}
+	}
+	if news.Source == nil && news.Instant == nil && news.Horizon == nil && news.Upkeep == nil && !news.Told {
+		return nil
+	}
+	return new(news)
+}
+
+// nextInstant returns the newest cut that a majority of each partition's replicas holds (S3), and drops it and the older ones.
+func (d *Director) nextInstant() *clustermap.Cut {
+	w := &d.standby
+	for i := len(w.cuts) - 1; i >= 0; i-- {
+		if cut := w.cuts[i].Cut; d.isHeld(&w.cuts[i]) && isOnward(d.state.Map, cut.Ends) {
+			w.cuts = slices.Delete(w.cuts, 0, i+1)
+			return cut
+		}
+	}
+	return nil
+}
+
+func (d *Director) isHeld(cut *pendingCut) bool {
+	for range cut.Ends {
+		p, end := d.state.Map.Partitions[cut.lacking], cut.Ends[cut.lacking]
+		if d.machinesWhere(p, func(h *holder) bool { return h.Holds(end) }) <= broken.If("S3 one replica makes an instant", 0, p.Quorum()) {
+			return false
+		}
+		cut.lacking = (cut.lacking + 1) % len(cut.Ends)
+	}
+	return true
+}
+
+// nextHorizon returns the newest cut while no cut can become the instant, since some partition has too few copies with data.
+func (d *Director) nextHorizon() clustermap.Ends {
+	m, w := d.state.Map, &d.standby
+	if len(w.cuts) == 0 || !slices.ContainsFunc(m.Partitions, func(p *clustermap.Partition) bool {
+		return d.machinesWhere(p, func(h *holder) bool { return h.isFilled() && !h.Lost }) <= p.Quorum()
+	}) {
+		return nil
+	}
+	if w.cuts = w.cuts[len(w.cuts)-1:]; slices.Equal(w.cuts[0].Ends, m.Standby.Horizon) || !isOnward(m, w.cuts[0].Ends) {
+		return nil
+	}
+	return w.cuts[0].Ends
+}
+
+func (h *holder) isFilled() bool { return h.Applied.Seq > 0 || len(h.Synced) > 0 }
+
+// keepsUp reports whether the copy holds the instant or, while there is none, anything.
+func (h *holder) keepsUp(instant *clustermap.Cut) bool {
+	if instant == nil {
+		return h.isFilled() && !h.Lost
+	}
+	return h.Holds(instant.Ends[h.Partition])
+}
+
+func (d *Director) upkeep(p *clustermap.Partition, instant *clustermap.Cut) Upkeep {
+	u := Upkeep{Partition: p.ID}
+	for _, replica := range p.Replicas {
+		if !replica.Discard {
+			continue
+		}
+		if h := d.holderOf(p, replica); h != nil && h.Discarded {
+			u.Discarded = append(u.Discarded, replica.Node)
+		}
+	}
+	if p.Phase != clustermap.Following {
+		return u
+	}
+	set, arrived := d.keepingUp(p, instant)
+	if u.Arrived = arrived && p.Moving() && !d.state.doubts(p.ID); u.Arrived {
+		set = slices.DeleteFunc(set, func(member clustermap.Member) bool { return !slices.Contains(d.state.Goals[p.ID].Target, member.Node) })
+	} else {
+		u.Discard = d.nextToDiscard(p, instant)
+	}
+	if len(set) > 0 && (u.Arrived || !slices.Equal(set, p.InSync) || p.Quorum() > d.state.Map.Quorum()) {
+		u.InSync = set
+	}
+	return u
+}
+
+// keepingUp returns the replicas that hold the instant, or have lately, and whether all that are to stay hold it now.
+func (d *Director) keepingUp(p *clustermap.Partition, instant *clustermap.Cut) (set []clustermap.Member, arrived bool) {
+	w, arrived := d.watch(p), true
+	for _, replica := range p.Replicas {
+		if h := d.holderOf(p, replica); h != nil && !replica.Discard && h.keepsUp(instant) {
+			h.keptUpAt, set = d.now, append(set, h.from)
+			continue
+		}
+		arrived = arrived && (replica.Leaving || broken.Rule("S4 a move ends before its target holds the instant"))
+		member, keptUpAt := d.state.Map.Node(replica.Node).Member(), w.since
+		if i := slices.IndexFunc(w.holders, func(h holder) bool { return h.from == member }); i >= 0 {
+			keptUpAt = w.holders[i].keptUpAt
+		}
+		if !replica.Discard && slices.Contains(p.InSync, member) && d.now.Sub(keptUpAt) < lagPatience {
+			set = append(set, member)
+		}
+	}
+	return set, arrived
+}
+
+// nextToDiscard returns the copies that can't go on, and are to be filled anew. Of those that hold the
+// instant it takes one, and only if another is left, and too few others could ever make a later instant (S4).
+func (d *Director) nextToDiscard(p *clustermap.Partition, instant *clustermap.Cut) (nodes []clustermap.NodeID) {
+	var stuck []clustermap.NodeID
+	hopeful := 0
+	for _, replica := range p.Replicas {
+		switch h := d.holderOf(p, replica); {
+		case h == nil:
+			hopeful += demerit(replica.Discard && !d.silent(replica.Node))
+		case replica.Discard || !h.Lost:
+			hopeful++
+		case h.keepsUp(instant) && !broken.Rule("S4 the last holder of the instant is discarded"):
+			stuck = append(stuck, replica.Node)
+		default:
+			nodes = append(nodes, replica.Node)
+			hopeful++
+		}
+	}
+	if hopeful <= p.Quorum() && len(stuck) > 0 && d.machinesWhere(p, func(h *holder) bool { return h.keepsUp(instant) }) > 1 {
+		nodes = append(nodes, stuck[len(stuck)-1])
+	}
+	return nodes
+}
+
+// involvedInPulling is [Director.involved] for a partition whose replicas fill themselves. The set's first member stands for a sender.
+func (d *Director) involvedInPulling(p *clustermap.Partition, target placement.Target) (nodes []clustermap.NodeID, awaited placement.Target) {
+	nodes = []clustermap.NodeID{p.Primary().Node}
+	for _, node := range target {
+		switch {
+		case d.silent(node):
+			awaited = append(awaited, node)
+		case !InSync(d.state.Map, p, node):
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes, awaited
+}

@@ -1,0 +1,353 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"lanternfall.example/tallow/internal/base/broken"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// This file has the orders that change a cluster's role in a pair. Each may be given twice.
+//
+//	Serves ── Follow ──► Follows ── Promote, Forget ──► Promoting ──► Serves
+//	Serves ── Yield ──► Yielding ── Follow ──► Follows, or ── Forget ──► Serves
+//	Serves ── Replace ──► Replaced ── Follow ──► Follows, or ── Forget ──► Serves
+//
+// A switch is Yield and Follow at the source, and only then Promote at the standby. So the source alone decides
+// whether a switch is called off, and the two never both serve.
+
+// A StandbyOrder has one of its fields.
+type StandbyOrder struct {
+	Follow  *Follow     `cbor:",omitempty"`
+	Promote *Promote    `cbor:",omitempty"`
+	Yield   *Succession `cbor:",omitempty"`
+	Replace *Succession `cbor:",omitempty"`
+	Forget  *Forget     `cbor:",omitempty"`
+}
+
+// Follow makes the cluster a standby.
+type Follow struct {
+	Source *SourceMap
+	Seeds  []string
+	// Closed is the attempt of a restore, under which the cluster has been closed to clients and found empty.
+	Closed uint64 `cbor:",omitempty"`
+	// Last is set in a switch. It is the cluster's own last cut, which its successor has as its instant.
+	Last *clustermap.Cut `cbor:",omitempty"`
+}
+
+// Promote makes a standby take writes, from its instant on.
+type Promote struct {
+	// Began is that of the role for which the order is meant.
+	Began clustermap.Version
+	// Yield, if set, is that of the last cut of a source that now follows. The instant must have it too.
+	Yield clustermap.Version `cbor:",omitempty"`
+}
+
+// A Succession tells a source of the standby that takes its place.
+type Succession struct {
+	Source, Successor clustermap.ClusterID
+	// Seeds are the successor's controllers.
+	Seeds []string
+	// Term is the successor's, for Replace. Basis is the Changed of the source's Standby, for Yield.
+	Term  uint64             `cbor:",omitempty"`
+	Basis clustermap.Version `cbor:",omitempty"`
+}
+
+// Forget has the cluster serve on its own.
+type Forget struct {
+	// Began is that of the role for which the order is meant.
+	Began clustermap.Version
+}
+
+// Refusals that a command may meet before it gives its order.
+var (
+	ErrStandbyNeedsLevel = errors.New("a standby needs feature level 6 in both clusters; finish the upgrade first")
+	ErrNoInstant         = errors.New("the standby has no instant to go on from yet; `tallow status` shows what it waits for")
+	ErrRoleChanged       = errors.New("the cluster's role has changed meanwhile; see `tallow status`")
+)
+
+// CheckServes refuses what only a cluster that takes writes may do.
+func CheckServes(m *clustermap.Map) error {
+	switch m.Standby.Role {
+	case clustermap.Follows:
+		return errors.New("the cluster is a standby, and takes its data and settings from its source")
+	case clustermap.Yielding:
+		return errors.New("the cluster is handing over to its standby")
+	case clustermap.Replaced:
+		return errors.New("the cluster has been replaced by its standby")
+	default:
+		return nil
+	}
+}
+
+func (e *edit) obeyStandby(order *StandbyOrder, unixSeconds int64) error {
+	switch {
+	case !e.Map.Created():
+		return errors.New("the cluster has not been created")
+	case e.Map.Level < clustermap.Level6:
+		return ErrStandbyNeedsLevel
+	case order.Follow != nil:
+		return e.follow(order.Follow)
+	case order.Promote != nil:
+		return e.promote(order.Promote, unixSeconds)
+	case order.Yield != nil:
+		return e.yield(order.Yield)
+	case order.Replace != nil:
+		return e.replace(order.Replace)
+	case order.Forget != nil:
+		return e.forget(order.Forget, unixSeconds)
+	}
+	return errors.New("the order is empty")
+}
+
+func (e *edit) changeStandby() *clustermap.Standby {
+	m := e.changeMap()
+	m.Standby.Changed = m.Version
+	return &m.Standby
+}
+
+func (e *edit) takeRole(role clustermap.Role) *clustermap.Standby {
+	standby := e.changeStandby()
+	standby.Role, standby.Began = role, standby.Changed
+	return standby
+}
+
+// CheckFollow says why a cluster can't follow a source. If it can, mustBeEmpty says that its data has nothing to do with that one's.
+func CheckFollow(m *clustermap.Map, source *SourceMap) (mustBeEmpty bool, err error) {
+	own, theirs := &m.Standby, source.Settings.Standby
+	switch {
+	case source.Settings.Cluster == m.Cluster:
+		return false, errors.New("a cluster can't follow itself; --controllers are the standby's, and the argument is the source's")
+	case min(m.Level, source.Settings.Level) < clustermap.Level6:
+		return false, ErrStandbyNeedsLevel
+	case source.Settings.Level > m.Level:
+		return false, errSourceIsNewer
+	case len(source.Routes.Holders) != len(m.Partitions):
+		return false, fmt.Errorf("the source has %d partitions, and this cluster %d; create the standby with `tallow init --partitions %[1]d`", len(source.Routes.Holders), len(m.Partitions))
+	case own.Role == clustermap.Follows && own.Peer == source.Settings.Cluster:
+		return false, nil
+	case !theirs.Role.ServesClients():
+		return false, fmt.Errorf("the source takes no writes, since its role is %q; follow the cluster that does", theirs.Role)
+	case hasSucceeded(m, source):
+		return false, nil
+	case own.Role == clustermap.Follows:
+		return false, errors.New("the cluster follows another source; run `tallow standby forget` and FLUSHALL first")
+	case own.Role != clustermap.Serves:
+		return false, fmt.Errorf("the cluster's role is %q, and that is not its successor; see `tallow status`", own.Role)
+	}
+	return true, nil
+}
+
+// hasSucceeded reports whether source has been promoted in the place of the cluster, or of the one that it follows.
+func hasSucceeded(m *clustermap.Map, source *SourceMap) bool {
+	own, theirs, predecessor := &m.Standby, source.Settings.Standby, m.Cluster
+	if own.Role == clustermap.Follows {
+		predecessor = own.Peer
+	}
+	return theirs.Peer == predecessor && theirs.Term > own.Term || own.Role == clustermap.Replaced && own.Peer == source.Settings.Cluster
+}
+
+func (e *edit) follow(order *Follow) error {
+	if order.Last != nil {
+		return e.handOverCluster(order)
+	}
+	mustBeEmpty, err := CheckFollow(e.Map, order.Source)
+	switch restore := e.Map.Restore; {
+	case err != nil:
+		return err
+	case mustBeEmpty && (order.Closed == 0 || restore.Attempt != order.Closed || restore.Filling), !mustBeEmpty && restore.UnderWay():
+		return errors.New("a restore has come between; finish it, or run `tallow restore --abandon`")
+	case mustBeEmpty:
+		e.changeMap().Restore = clustermap.Restore{Step: restore.Step + 1, Ended: restore.Attempt}
+	}
+	own := e.Map.Standby
+	isRepeat := own.Role == clustermap.Follows && own.Peer == order.Source.Settings.Cluster
+	if startsOver := mustBeEmpty || isRepeat && order.Source.hasGoneBack(own.Source); startsOver || !isRepeat {
+		e.beginFollowing(order.Source.Settings.Cluster)
+		if startsOver {
+			e.discardAll()
+		}
+	}
+	e.changeStandby().Seeds = order.Seeds
+	e.adopt(order.Source)
+	return nil
+}
+
+// beginFollowing ends every epoch. It keeps the logs, and the instant if there is one.
+func (e *edit) beginFollowing(peer clustermap.ClusterID) {
+	if e.Map.Standby.Role != clustermap.Follows {
+		standby := e.changeStandby()
+		standby.Instant, standby.Clock = nil, e.Map.Clock
+	}
+	standby := e.takeRole(clustermap.Follows)
+	standby.Peer, standby.Source, standby.Generation = peer, nil, max(standby.Generation, e.Map.Generation())
+	for id := range e.Map.Partitions {
+		p := e.changePartition(clustermap.PartitionID(id))
+		p.Epoch, p.Phase, p.Leader, p.Successor, p.Former = p.Epoch+1, clustermap.Following, clustermap.Member{}, 0, nil
+	}
+	clear(e.Failovers)
+	e.Lapses, e.Map.Hot = nil, withoutEdges(e.Map.Hot)
+}
+
+// discardAll has every replica deleted. Even an empty cluster has entries, at the same positions as its source's.
+func (e *edit) discardAll() {
+	standby := e.changeStandby()
+	standby.Emptied, standby.Instant, standby.Horizon = standby.Changed, nil, nil
+	for _, p := range e.Map.Partitions {
+		for _, replica := range p.Replicas {
+			e.setDiscard(p.ID, replica.Node, !broken.Rule("S2 a standby keeps its own entries"))
+		}
+	}
+}
+
+func (e *edit) yield(order *Succession) error {
+	switch own := e.Map.Standby; {
+	case order.Source != e.Map.Cluster:
+		return clustermap.ErrForeignCluster
+	case own.Role == clustermap.Yielding && own.Peer == order.Successor:
+		return nil
+	case own.Changed != order.Basis:
+		return ErrRoleChanged
+	case own.Role != clustermap.Serves:
+		return fmt.Errorf("the source can't hand over, since its role is %q", own.Role)
+	case e.Map.Restore.UnderWay():
+		return errors.New("the source is being restored")
+	}
+	standby := e.takeRole(clustermap.Yielding)
+	standby.Peer, standby.Seeds = order.Successor, order.Seeds
+	return nil
+}
+
+// handOverCluster makes a source that has stopped the standby of its successor, whose term it takes in advance.
+func (e *edit) handOverCluster(order *Follow) error {
+	switch own := e.Map.Standby; {
+	case own.Peer != order.Source.Settings.Cluster || len(order.Last.Ends) != len(e.Map.Partitions):
+		return ErrRoleChanged
+	case own.Role == clustermap.Follows && own.Instant != nil && own.Instant.Yield == order.Last.Yield:
+		return nil
+	case own.Role != clustermap.Yielding || own.Changed != order.Last.Yield:
+		return ErrRoleChanged
+	}
+	e.beginFollowing(order.Source.Settings.Cluster)
+	standby := e.changeStandby()
+	standby.Instant, standby.Seeds = order.Last, order.Seeds
+	standby.Term++
+	return nil
+}
+
+// replace does nothing at a cluster that follows already, or has been promoted since.
+func (e *edit) replace(order *Succession) error {
+	own := e.Map.Standby
+	if order.Source != e.Map.Cluster {
+		return clustermap.ErrForeignCluster
+	}
+	if own.Role == clustermap.Follows || own.Term >= order.Term {
+		return nil
+	}
+	standby := e.takeRole(clustermap.Replaced)
+	standby.Peer, standby.Seeds, standby.Term, standby.Instant = order.Successor, order.Seeds, order.Term, nil
+	for _, p := range e.Map.Partitions {
+		e.fence(p.ID, 0) // so that a primary that has not heard is deposed
+	}
+	return nil
+}
+
+func (e *edit) promote(order *Promote, unixSeconds int64) error {
+	switch own := e.Map.Standby; {
+	case own.Role.ServesClients() && own.Began > order.Began && own.Peer != 0:
+		return nil
+	case own.Role != clustermap.Follows || own.Began != order.Began:
+		return ErrRoleChanged
+	case own.Instant == nil:
+		return ErrNoInstant
+	case order.Yield != 0 && own.Instant.Yield != order.Yield:
+		return errors.New("the instant is not the source's last")
+	}
+	if err := e.goOnFromInstant(unixSeconds); err != nil {
+		return err
+	}
+	if standby := e.changeStandby(); order.Yield != 0 {
+		standby.Promotion.Switched, standby.Seeds = true, nil
+	}
+	return nil
+}
+
+// goOnFromInstant is a forced recovery of every partition, with the instant as its floor (S5).
+func (e *edit) goOnFromInstant(unixSeconds int64) error {
+	generation := max(e.Map.Standby.Generation, e.Map.Generation()) + 1
+	if generation > clustermap.MaxGeneration {
+		return fmt.Errorf("generation %d is above the last one, %d", generation, clustermap.MaxGeneration)
+	}
+	standby := e.takeRole(clustermap.Promoting)
+	standby.Term++
+	standby.Promotion = clustermap.Promotion{Instant: standby.Instant.Time, At: unixSeconds * 1000, Generation: generation}
+	e.Map.Clock = standby.Clock.After(clustermap.ClockChange{}, e.Map.Version) // the partitions have counted the source's steps
+	standby.Source, standby.Horizon, standby.Generation, standby.Clock = nil, nil, 0, clustermap.Clock{}
+	dated := date(unixSeconds)
+	for i, end := range standby.Instant.Ends {
+		id := clustermap.PartitionID(i)
+		e.seal(id, clustermap.Epoch(generation)<<32|clustermap.Epoch(dated+1), Failover{Floor: &end})
+		e.changePartition(id).Dated = dated
+	}
+	return nil
+}
+
+// promotedFrom returns the entry after which a partition goes on, while a promotion is under way and nobody has forced it further.
+func promotedFrom(m *clustermap.Map, p *clustermap.Partition) (instant clustermap.Position, promoted bool) {
+	if m.Standby.Role != clustermap.Promoting || p.Epoch.Generation() != m.Standby.Promotion.Generation {
+		return instant, false
+	}
+	return m.Standby.Instant.Ends[p.ID], true
+}
+
+// usableEnd counts a log as empty if it runs past the instant in the source's history, since it could not be cut back (S5).
+func usableEnd(m *clustermap.Map, p *clustermap.Partition, end clustermap.Position) clustermap.Position {
+	if instant, promoted := promotedFrom(m, p); promoted && instant.Less(end) && end.Epoch.Generation() < p.Epoch.Generation() &&
+		!broken.Rule("S5 a log that runs past the instant may lead") {
+		return clustermap.Position{}
+	}
+	return end
+}
+
+func (e *edit) endPromotion() {
+	if e.Map.Standby.Role == clustermap.Promoting && len(e.Failovers) == 0 {
+		e.takeRole(clustermap.Serves).Instant = nil
+	}
+}
+
+// forget deletes nothing that could be used. A standby goes on from its instant, or starts empty if it has none.
+func (e *edit) forget(order *Forget, unixSeconds int64) error {
+	switch own := e.Map.Standby; {
+	case own.Peer == 0:
+		return nil
+	case own.Began != order.Began:
+		return ErrRoleChanged
+	case own.Role == clustermap.Follows:
+		if own.Instant == nil {
+			e.discardAll()
+			e.changeStandby().Instant = &clustermap.Cut{Ends: make(clustermap.Ends, len(e.Map.Partitions))}
+		}
+		if err := e.goOnFromInstant(unixSeconds); err != nil {
+			return err
+		}
+	case !own.Role.ServesClients():
+		e.takeRole(clustermap.Serves)
+	}
+	standby := e.changeStandby()
+	standby.Peer, standby.Seeds = 0, nil
+	return nil
+}
+
+// OwesNotice reports whether a cluster has been promoted without its source, which has yet to learn of it.
+func OwesNotice(m *clustermap.Map) bool {
+	return m.Standby.Role.ServesClients() && len(m.Standby.Seeds) > 0
+}
+
+// Notice returns the order that tells that source.
+func Notice(m *clustermap.Map) *Order {
+	return &Order{Standby: &StandbyOrder{Replace: &Succession{
+		Source: m.Standby.Peer, Successor: m.Cluster, Seeds: slices.Clone(m.Controllers), Term: m.Standby.Term,
+	}}}
+}

@@ -1,0 +1,88 @@
+package failover
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// SourceMap is what a standby needs of its source's map.
+type SourceMap struct {
+	// Settings has all but the nodes and partitions.
+	Settings   *clustermap.Delta
+	Routes     *clustermap.Source
+	Generation uint32 `cbor:",omitempty"`
+}
+
+// SourceMapOf sums up the map of a cluster that has been created.
+func SourceMapOf(m *clustermap.Map) *SourceMap {
+	settings := m.Since(0)
+	settings.Nodes, settings.Partitions, settings.RollCall = nil, nil, nil
+	settings.Users, settings.Standby = &m.Users, &clustermap.Standby{Role: m.Standby.Role, Term: m.Standby.Term, Peer: m.Standby.Peer}
+	routes := &clustermap.Source{Version: m.Version}
+	for _, node := range m.Nodes {
+		routes.PeerAddrs = append(routes.PeerAddrs, node.PeerAddr)
+	}
+	var changed clustermap.Version
+	for _, p := range m.Partitions {
+		holders := []clustermap.NodeID{p.Primary().Node}
+		for _, node := range replicaNodes(p) {
+			if node != holders[0] {
+				holders = append(holders, node)
+			}
+		}
+		routes.Holders, changed = append(routes.Holders, holders), max(changed, p.Changed)
+	}
+	routes.Layout = m.History().StampAt(changed)
+	return &SourceMap{Settings: settings, Routes: routes, Generation: m.Generation()}
+}
+
+// hasGoneBack reports whether the source lacks a map that the standby has followed. Its positions may then name other entries.
+func (s *SourceMap) hasGoneBack(followed *clustermap.Source) bool {
+	history := clustermap.History{Cluster: s.Settings.Cluster, Version: s.Settings.To, Eras: s.Settings.Eras}
+	return followed != nil && !history.Contains(followed.Layout)
+}
+
+var errSourceIsNewer = errors.New("the source has a higher feature level; upgrade the standby first")
+
+// CheckSource says why a standby must take nothing more from the cluster at its source's addresses, if that is so.
+func CheckSource(m *clustermap.Map, source *SourceMap) error {
+	switch {
+	case source.Settings.Cluster != m.Standby.Peer:
+		return errors.New("another cluster answers at the source's addresses")
+	case source.Settings.Level > m.Level:
+		return errSourceIsNewer
+	case source.hasGoneBack(m.Standby.Source):
+		return errors.New("the source has gone back to old folders; promote this cluster, or run `tallow standby follow` again to copy everything anew")
+	case source.Settings.Standby.Role == clustermap.Follows:
+		return errors.New("the source is a standby too; if a switch was interrupted, run its `tallow standby promote` again")
+	}
+	return nil
+}
+
+// adopt takes over the source's routes, and the settings that its clients rely on. Nodes, copies and the home stay the standby's own.
+func (e *edit) adopt(source *SourceMap) {
+	if CheckSource(e.Map, source) != nil || e.Map.Standby.Source != nil && e.Map.Standby.Source.Version >= source.Routes.Version {
+		return
+	}
+	standby, settings := e.changeStandby(), source.Settings
+	standby.Source, standby.Term, standby.Clock = source.Routes, settings.Standby.Term, settings.Clock
+	standby.Generation = max(standby.Generation, source.Generation)
+	e.Map.IDRetention, e.Map.Hot = settings.IDRetention, withoutEdges(settings.Hot)
+	if own, users := e.Map.Users, *settings.Users; !bytes.Equal(own.Table, users.Table) || own.OwnPassword != users.OwnPassword {
+		users.Changed = own.Changed
+		_ = e.setUsers(users, 0) // the source's controllers have accepted them
+	}
+}
+
+// withoutEdges keeps each slot's keys and number of edges. A standby gets the edges once it is promoted.
+func withoutEdges(slots []*clustermap.HotSlot) (kept []*clustermap.HotSlot) {
+	for _, hot := range slots {
+		if hot.Manual || hot.Wanted > 0 {
+			kept = append(kept, &clustermap.HotSlot{Slot: hot.Slot, Keys: slices.Clone(hot.Keys), Wanted: hot.Wanted, Manual: hot.Manual})
+		}
+	}
+	return kept
+}
