@@ -36,6 +36,7 @@ type commandLine struct {
 	Backup           backupCommand           `cmd:"" help:"Copy a running cluster into a folder or S3."`
 	Archive          archiveCommand          `cmd:"" help:"Keep every second of a cluster's history in a folder or S3."`
 	Restore          restoreCommand          `cmd:"" help:"Bring back a whole cluster, or chosen keys, from a backup or an archive."`
+	Standby          standbyCommand          `cmd:"" help:"Keep a second cluster a moment behind the first, and let it take over."`
 	Import           importCommand           `cmd:"" help:"Copy the keys of a running Redis or Valkey, or follow its writes, and verify them."`
 	Export           exportCommand           `cmd:"" help:"Copy all keys to a Valkey, or write them as JSON Lines."`
 	Node             nodeCommand             `cmd:"" help:"Run a storage node."`

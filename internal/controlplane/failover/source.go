@@ -70,7 +70,7 @@ func (e *edit) adopt(source *SourceMap) {
 	standby, settings := e.changeStandby(), source.Settings
 	standby.Source, standby.Term, standby.Clock = source.Routes, settings.Standby.Term, settings.Clock
 	standby.Generation = max(standby.Generation, source.Generation)
-	e.Map.IDRetention, e.Map.Hot = settings.IDRetention, withoutEdges(settings.Hot)
+	e.Map.IDRetention, e.Map.Events, e.Map.Hot = settings.IDRetention, settings.Events, withoutEdges(settings.Hot)
 	if own, users := e.Map.Users, *settings.Users; !bytes.Equal(own.Table, users.Table) || own.OwnPassword != users.OwnPassword {
 		users.Changed = own.Changed
 		_ = e.setUsers(users, 0) // the source's controllers have accepted them

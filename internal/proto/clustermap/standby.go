@@ -83,6 +83,14 @@ func (s *Standby) Limit(p PartitionID, applied Position) Position {
 	return Position{}
 }
 
+// Lag returns the age of a standby's instant at a time in Unix milliseconds, or zero if it has none.
+func (s *Standby) Lag(now int64) time.Duration {
+	if s.Role != Follows || s.Instant == nil {
+		return 0
+	}
+	return time.Duration(max(now-s.Instant.Time, 0)) * time.Millisecond
+}
+
 // A Promotion made a standby take writes.
 type Promotion struct {
 	// Instant is the time up to which it had everything, and At the time of the order. Both are in Unix milliseconds.

@@ -2,9 +2,13 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
+
+// WorryingStandbyLag is more than a failover at its source costs a standby.
+const WorryingStandbyLag = 10 * time.Second
 
 // CutPurpose opens a link from a standby's controller to any node of its source. Each frame with a CutRequest gets one with a CutReply.
 const CutPurpose = "cut"

@@ -36,6 +36,7 @@ var checks = []func(*Cluster, *control.Findings){
 	checkLevels,
 	checkClocks,
 	checkArchives,
+	checkStandby,
 	checkEdges,
 }
 

@@ -121,6 +121,15 @@ func (c *Client) Submit(ctx context.Context, order *failover.Order) (*Cluster, e
 	return c.askBriefly(ctx, controller.AdminRequest{Detail: true, Order: order})
 }
 
+// Visit implements [controller.Peer].
+func (c *Client) Visit(ctx context.Context, order *failover.Order) (*clustermap.Map, error) {
+	cluster, err := c.ask(ctx, controller.AdminRequest{Order: order})
+	if err != nil {
+		return nil, err
+	}
+	return cluster.Map, cluster.CheckCreated()
+}
+
 // Glance is Fetch for the commands that are run when the controllers may have no leader, and say so.
 func (c *Client) Glance(ctx context.Context) (*Cluster, error) {
 	return c.askUntil(ctx, controller.AdminRequest{Detail: true}, func(*NoLeaderError) time.Duration { return electionPatience })

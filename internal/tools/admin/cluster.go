@@ -51,6 +51,14 @@ func (c *Cluster) Serving(p *clustermap.Partition) bool {
 		p.HasQuorum(c.present)
 }
 
+// works is Serving or, at a standby, whether enough of p's replicas keep up.
+func (c *Cluster) works(p *clustermap.Partition) bool {
+	if p.Phase == clustermap.Following {
+		return len(slices.DeleteFunc(slices.Clone(p.InSync), func(member clustermap.Member) bool { return !c.present(member) })) > p.Quorum()
+	}
+	return c.Serving(p)
+}
+
 // doubted reports whether the controllers hold p for want of a node that would know if their map were old.
 func (c *Cluster) doubted(p *clustermap.Partition) bool { return len(c.View.Doubts[p.ID]) > 0 }
 
@@ -109,6 +117,8 @@ func (c *Cluster) Obstacle(p *clustermap.Partition) (reason string, awaited []cl
 		}
 	}
 	switch witnesses, held := c.View.Doubts[p.ID]; {
+	case p.Phase == clustermap.Following:
+		return "too few replicas keep up with the source", c.Lagging(p)
 	case held && len(witnesses) > 0 && len(c.emptyMembers(p)) <= p.Quorum():
 		return "the controllers have all restarted, so their map may be old; " +
 			"start the nodes that would know on their own disks, or see `tallow recover`", witnesses

@@ -47,7 +47,7 @@ func (c *Client) SetCopies(ctx context.Context, copies int, progress Progress) (
 
 // changingCopies reports whether p has yet to get the cluster's number of replicas in sync, or its quorum.
 func (c *Cluster) changingCopies(p *clustermap.Partition) bool {
-	return len(p.Replicas) != c.Copies() || len(c.Lagging(p)) > 0 || p.Quorum() != c.Quorum() || !c.Serving(p)
+	return len(p.Replicas) != c.Copies() || len(c.Lagging(p)) > 0 || p.Quorum() != c.Quorum() || !c.works(p)
 }
 
 // Margin says how many machines may be lost at once now, whichever they are, with every write kept and every partition serving.

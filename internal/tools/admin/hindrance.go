@@ -34,7 +34,7 @@ func (c *Cluster) hindrance(matches func(*clustermap.Partition, placement.Cause)
 func (c *Cluster) holdUp(p *clustermap.Partition, target placement.Target) string {
 	outlook := c.View.Outlook
 	unheard := slices.DeleteFunc(slices.Clone(target), c.Heard)
-	if p.Phase == clustermap.Sealing && c.View.Failovers[p.ID].Floor == nil || p.Phase != clustermap.Levelling && !c.Serving(p) && len(unheard) > 0 {
+	if p.Phase == clustermap.Sealing && c.View.Failovers[p.ID].Floor == nil || p.Phase != clustermap.Levelling && !c.works(p) && len(unheard) > 0 {
 		reason, awaited := c.Obstacle(p)
 		return explain(reason, c.Names(awaited))
 	}

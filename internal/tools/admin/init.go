@@ -105,7 +105,7 @@ func (c *Cluster) running() []*clustermap.Node {
 
 // notServing describes those of partitions that don't serve, or returns "" if all do.
 func (c *Cluster) notServing(partitions []*clustermap.Partition) string {
-	waiting := slices.DeleteFunc(slices.Clone(partitions), c.Serving)
+	waiting := slices.DeleteFunc(slices.Clone(partitions), c.works)
 	if len(waiting) == 0 {
 		return ""
 	}

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -25,6 +26,8 @@ func (c *Client) Move(ctx context.Context, id clustermap.PartitionID, to string,
 	switch {
 	case len(cluster.Partitions) == 0:
 		return Location{}, cluster.CheckCreated()
+	case cluster.Standby.Role == clustermap.Follows:
+		return Location{}, errors.New("a standby has no primaries")
 	case int(id) >= len(cluster.Partitions):
 		return Location{}, fmt.Errorf("there is no partition %d; they run from 0 to %d", id, len(cluster.Partitions)-1)
 	case node == nil:

@@ -218,7 +218,7 @@ func (c *Client) planRecovery(ctx context.Context, cluster *Cluster) *recoveryPl
 		plan.left.add(p.ID, doubt, nil)
 	}
 	for _, p := range cluster.Partitions {
-		if cluster.Serving(p) {
+		if cluster.Serving(p) || p.Phase == clustermap.Following { // a standby's replicas are filled from its source
 			continue
 		}
 		if doubt := cluster.doubt(p); doubt != "" {

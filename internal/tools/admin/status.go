@@ -32,6 +32,8 @@ type Status struct {
 	Margin
 	ZoneStatus
 	HomeStatus
+	// Standby is nil unless the cluster is a standby, has been one, or is handing over to one.
+	Standby *StandbyStatus `json:"standby,omitempty"`
 	// Backlog is what repair, draining and balancing have yet to do, and Waiting what they hold back.
 	Backlog Backlog `json:"backlog"`
 	Waiting string  `json:"waiting,omitempty"`
@@ -102,7 +104,7 @@ func (c *Cluster) Status() *Status {
 	s := &Status{
 		Findings: c.findings(), Trouble: c.View.Halted, MapVersion: c.Version, Level: c.levelInForce(),
 		Controllers: c.Seats, Partitions: len(c.Partitions), Margin: c.margin(), ZoneStatus: c.zoneStatus(), Archives: c.archives(), HotSlots: c.HotSlots(),
-		HomeStatus: HomeStatus{Home: c.Home, PrimariesAway: c.PrimariesAway()},
+		HomeStatus: HomeStatus{Home: c.Home, PrimariesAway: c.PrimariesAway()}, Standby: c.standbyStatus(),
 	}
 	if len(c.Partitions) == 0 {
 		s.Trouble = cmp.Or(s.Trouble, ErrNotCreated.Error())
@@ -110,13 +112,14 @@ func (c *Cluster) Status() *Status {
 	if c.Restore.UnderWay() {
 		s.Trouble = cmp.Or(s.Trouble, "a restore has not finished, so clients get LOADING; if it was interrupted, run `tallow restore` again, or with --abandon")
 	}
+	s.Trouble = cmp.Or(s.Trouble, c.roleTrouble())
 	for _, node := range c.Nodes {
 		s.addNode(c, node)
 	}
 	var unavailable, degraded problems
 	for _, p := range c.Partitions {
 		switch lagging := s.count(c, p); {
-		case !c.Serving(p):
+		case !c.works(p):
 			reason, awaited := c.Obstacle(p)
 			unavailable.add(p.ID, reason, c.Names(awaited))
 		case len(lagging) > 0:

@@ -9,6 +9,8 @@ import (
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // Unless asked for everything, a status fits on a screen whatever the cluster's size.
@@ -27,13 +29,16 @@ func (s *Status) WriteText(out io.Writer, everything bool) error {
 	}
 	fmt.Fprintf(w, "\ncontrollers: %s\n", strings.Join(seats, ", "))
 	if s.Partitions > 0 {
-		fmt.Fprintf(w, "partitions:  %d, of which %d serve, %d are fully in sync and %d are moving (map version %d, feature level %d)\n",
-			s.Partitions, s.Serving, s.InSync, s.Moving, s.MapVersion, s.Level)
+		fmt.Fprintf(w, "partitions:  %d, of which %d %s, %d are fully in sync and %d are moving (map version %d, feature level %d)\n",
+			s.Partitions, s.Serving, s.verb(), s.InSync, s.Moving, s.MapVersion, s.Level)
 		fmt.Fprintf(w, "copies:      %s\n", s.MarginSummary())
 		fmt.Fprintf(w, "zones:       %s\n", s.zoneSummary())
 	}
 	if len(s.Home) > 0 {
 		fmt.Fprintf(w, "home:        %s\n", s.HomeSummary())
+	}
+	if s.Standby != nil {
+		fmt.Fprintf(w, "standby:     %s\n", s.Standby.Summary())
 	}
 	for _, archive := range s.Archives {
 		fmt.Fprintf(w, "archive:     %s\n", archiveSummary(archive))
@@ -63,13 +68,21 @@ func (s *Status) Verdict() string {
 	case s.Trouble != "":
 		return "NOT READY: " + s.Trouble
 	case s.Serving < s.Partitions:
-		return fmt.Sprintf("UNAVAILABLE: %d of %d partitions don't serve", s.Partitions-s.Serving, s.Partitions)
+		return fmt.Sprintf("UNAVAILABLE: %d of %d partitions don't %s", s.Partitions-s.Serving, s.Partitions, s.verb())
 	case s.InSync < s.Partitions:
-		return fmt.Sprintf("DEGRADED: every partition serves, but %d have a replica that is not in sync, or not ready", s.Partitions-s.InSync)
+		return fmt.Sprintf("DEGRADED: every partition %ss, but %d have a replica that is not in sync, or not ready", s.verb(), s.Partitions-s.InSync)
 	case len(s.Problems) > 0:
 		return "UNHEALTHY: " + s.Problems[0]
 	}
-	return "HEALTHY: every partition serves, with all its replicas in sync"
+	return "HEALTHY: every partition " + s.verb() + "s, with all its replicas in sync"
+}
+
+// verb is what working partitions do.
+func (s *Status) verb() string {
+	if s.Standby != nil && s.Standby.Role == clustermap.Follows.String() {
+		return "follow"
+	}
+	return "serve"
 }
 
 // Spread says how even the nodes that are up are.

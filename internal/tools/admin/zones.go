@@ -106,7 +106,7 @@ func (c *Cluster) bearsZoneLoss(p *clustermap.Partition) bool {
 			return false
 		}
 	}
-	return c.Serving(p) && len(inZone[c.Node(p.Primary().Node).Zone]) <= p.Quorum()
+	return c.works(p) && len(inZone[c.Node(p.Primary().Node).Zone]) <= p.Quorum()
 }
 
 // controllersZoneRisk takes a controller without a zone to be in that of a node on its host.

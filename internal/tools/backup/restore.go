@@ -301,10 +301,15 @@ func (c *cluster) awaitServing(ctx context.Context) error {
 var errHoldsData = errors.New("a restore needs a cluster without keys; use a new one, or FLUSHALL this one")
 
 func (c *cluster) checkEmpty(ctx context.Context) error {
-	var keys atomic.Int64
-	err := c.askEach(ctx, transfer.Request{Verb: transfer.VerbCount}, func(_ int, reply transfer.Reply) { keys.Add(reply.Number) })
-	if err == nil && keys.Load() > 0 {
-		return fmt.Errorf("the cluster holds %s, and %w", english.Plural(int(keys.Load()), "key", ""), errHoldsData)
+	keys, err := c.countKeys(ctx)
+	if err == nil && keys > 0 {
+		return fmt.Errorf("the cluster holds %s, and %w", english.Plural(int(keys), "key", ""), errHoldsData)
 	}
 	return err
+}
+
+func (c *cluster) countKeys(ctx context.Context) (int64, error) {
+	var keys atomic.Int64
+	err := c.askEach(ctx, transfer.Request{Verb: transfer.VerbCount}, func(_ int, reply transfer.Reply) { keys.Add(reply.Number) })
+	return keys.Load(), err
 }
