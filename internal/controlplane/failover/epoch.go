@@ -13,7 +13,7 @@ const rememberedLeaders = 12
 // depose starts an attempt: it raises the epoch and leaves the in-sync set as it is (R5, R10).
 func (e *edit) depose(d Deposal) {
 	p := e.partition(d.Partition)
-	if p == nil || p.Epoch != d.Epoch || p.Phase == clustermap.Sealing || p.Phase == clustermap.Following {
+	if p == nil || p.Epoch != d.Epoch || p.Leader.Node == 0 {
 		return
 	}
 	e.noteEnding(p, d.Reason)

@@ -58,7 +58,7 @@ func (d *Director) partitionsToReview() (urgent []*clustermap.Partition) {
 
 func (d *Director) inTrouble(p *clustermap.Partition) bool {
 	if p.Phase != clustermap.Active {
-		return p.Phase != clustermap.Following
+		return p.Phase.FailsOver()
 	}
 	if !d.troubleSince.IsZero() && d.now.Sub(d.watch(p).since) < headStart {
 		return true

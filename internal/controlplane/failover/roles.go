@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -178,11 +179,10 @@ func (e *edit) follow(order *Follow) error {
 // beginFollowing ends every epoch. It keeps the logs, and the instant if there is one.
 func (e *edit) beginFollowing(peer clustermap.ClusterID) {
 	if e.Map.Standby.Role != clustermap.Follows {
-		standby := e.changeStandby()
-		standby.Instant, standby.Clock = nil, e.Map.Clock
+		e.changeStandby().Instant = nil
 	}
 	standby := e.takeRole(clustermap.Follows)
-	standby.Peer, standby.Source, standby.Generation = peer, nil, max(standby.Generation, e.Map.Generation())
+	standby.Peer, standby.Source = peer, nil
 	for id := range e.Map.Partitions {
 		p := e.changePartition(clustermap.PartitionID(id))
 		p.Epoch, p.Phase, p.Leader, p.Successor, p.Former = p.Epoch+1, clustermap.Following, clustermap.Member{}, 0, nil
@@ -276,15 +276,16 @@ func (e *edit) promote(order *Promote, unixSeconds int64) error {
 
 // goOnFromInstant is a forced recovery of every partition, with the instant as its floor (S5).
 func (e *edit) goOnFromInstant(unixSeconds int64) error {
-	generation := max(e.Map.Standby.Generation, e.Map.Generation()) + 1
+	source := cmp.Or(e.Map.Standby.Source, &clustermap.Source{Clock: e.Map.Clock}) // it has just handed over, and its data is its own
+	generation := max(source.Generation, e.Map.Generation()) + 1
 	if generation > clustermap.MaxGeneration {
 		return fmt.Errorf("generation %d is above the last one, %d", generation, clustermap.MaxGeneration)
 	}
 	standby := e.takeRole(clustermap.Promoting)
 	standby.Term++
 	standby.Promotion = clustermap.Promotion{Instant: standby.Instant.Time, At: unixSeconds * 1000, Generation: generation}
-	e.Map.Clock = standby.Clock.After(clustermap.ClockChange{}, e.Map.Version) // the partitions have counted the source's steps
-	standby.Source, standby.Horizon, standby.Generation, standby.Clock = nil, nil, 0, clustermap.Clock{}
+	e.Map.Clock = source.Clock.After(clustermap.ClockChange{}, e.Map.Version) // the partitions have counted the source's steps
+	standby.Source, standby.Horizon = nil, nil
 	dated := date(unixSeconds)
 	for i, end := range standby.Instant.Ends {
 		id := clustermap.PartitionID(i)

@@ -11,9 +11,8 @@ import (
 // SourceMap is what a standby needs of its source's map.
 type SourceMap struct {
 	// Settings has all but the nodes and partitions.
-	Settings   *clustermap.Delta
-	Routes     *clustermap.Source
-	Generation uint32 `cbor:",omitempty"`
+	Settings *clustermap.Delta
+	Routes   *clustermap.Source
 }
 
 // SourceMapOf sums up the map of a cluster that has been created.
@@ -21,7 +20,7 @@ func SourceMapOf(m *clustermap.Map) *SourceMap {
 	settings := m.Since(0)
 	settings.Nodes, settings.Partitions, settings.RollCall = nil, nil, nil
 	settings.Users, settings.Standby = &m.Users, &clustermap.Standby{Role: m.Standby.Role, Term: m.Standby.Term, Peer: m.Standby.Peer}
-	routes := &clustermap.Source{Version: m.Version}
+	routes := &clustermap.Source{Version: m.Version, Generation: m.Generation(), Clock: m.Clock}
 	for _, node := range m.Nodes {
 		routes.PeerAddrs = append(routes.PeerAddrs, node.PeerAddr)
 	}
@@ -36,7 +35,7 @@ func SourceMapOf(m *clustermap.Map) *SourceMap {
 		routes.Holders, changed = append(routes.Holders, holders), max(changed, p.Changed)
 	}
 	routes.Layout = m.History().StampAt(changed)
-	return &SourceMap{Settings: settings, Routes: routes, Generation: m.Generation()}
+	return &SourceMap{Settings: settings, Routes: routes}
 }
 
 // hasGoneBack reports whether the source lacks a map that the standby has followed. Its positions may then name other entries.
@@ -68,8 +67,7 @@ func (e *edit) adopt(source *SourceMap) {
 		return
 	}
 	standby, settings := e.changeStandby(), source.Settings
-	standby.Source, standby.Term, standby.Clock = source.Routes, settings.Standby.Term, settings.Clock
-	standby.Generation = max(standby.Generation, source.Generation)
+	standby.Source, standby.Term = source.Routes, settings.Standby.Term
 	e.Map.IDRetention, e.Map.Events, e.Map.Hot = settings.IDRetention, settings.Events, withoutEdges(settings.Hot)
 	if own, users := e.Map.Users, *settings.Users; !bytes.Equal(own.Table, users.Table) || own.OwnPassword != users.OwnPassword {
 		users.Changed = own.Changed

@@ -52,10 +52,6 @@ type Standby struct {
 	// Began is the version in which the cluster took its role. Emptied is the last in which it gave up data of its own in order to follow.
 	Began   Version `cbor:"10,keyasint,omitempty"`
 	Emptied Version `cbor:"11,keyasint,omitempty"`
-	// Generation is the highest that the source is known to have. A replica takes nothing of a later one, so a promotion's is new.
-	Generation uint32 `cbor:"12,keyasint,omitempty"`
-	// Clock is the source's, which a promotion adopts.
-	Clock Clock `cbor:"13,keyasint,omitzero"`
 	// Term counts the promotions that have led to the data.
 	Term uint64 `cbor:"3,keyasint,omitempty"`
 	// Peer is the other cluster, and Seeds are its controllers. A promoted cluster drops the Seeds once that one knows.
@@ -126,7 +122,9 @@ type Source struct {
 	// Version is that of the source's map.
 	Version Version `cbor:"1,keyasint,omitempty"`
 	// Layout names the last of its maps that changed a partition. A source that lacks it has gone back to old folders.
-	Layout Stamp `cbor:"4,keyasint,omitzero"`
+	Layout Stamp `cbor:"5,keyasint,omitzero"`
+	// Clock is the source's, which a promotion adopts.
+	Clock Clock `cbor:"6,keyasint,omitzero"`
 	// PeerAddrs has that of the source's node n at index n-1.
 	PeerAddrs []string `cbor:"2,keyasint,omitempty"`
 	// Holders has the nodes of each partition's replicas, its leader or last primary first.

@@ -30,7 +30,8 @@ func Promote(ctx context.Context, o Options, acceptLoss bool) (*admin.Cluster, e
 		return nil, err
 	}
 	switch standby := own.Standby; {
-	case standby.Role.ServesClients() && standby.Promotion.Instant != 0: // it has been promoted already
+	case standby.Role.ServesClients() && standby.Promotion.Instant != 0:
+		o.Progress("this cluster was promoted at " + control.FormatInstant(standby.Promotion.At) + " already; to switch back, give the other's --controllers")
 		return awaitServing(ctx, client, o.Progress)
 	case standby.Role != clustermap.Follows:
 		return nil, errors.New("the cluster is no standby; give the standby's --controllers")
