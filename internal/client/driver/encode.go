@@ -92,7 +92,7 @@ func (c *Caller) encodeParsed(r *request, parsed command.Command, slot clusterma
 	if r.changesSettings = parsed.ChangesSettings(); r.changesSettings {
 		r.access = max(r.access, logged)
 	}
-	if r.taking.Takes && parsed.SourceCount() == 1 {
+	if r.taking.Takes && r.isPlainWrite() && parsed.SourceCount() == 1 { // a retry is owed its stored reply, whatever the key now holds
 		r.ifAbsent = parsed.ReplyIfAbsent()
 	}
 	if c.stream != noStream && !r.isWrite() && !c.client.options.NoRequestIDs && parsed.Spec.Is(command.Brief) {

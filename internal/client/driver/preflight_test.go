@@ -311,3 +311,26 @@ func TestPreflightOfAPatientPopOutlastsAnOverload(t *testing.T) {
 	f.nodes[0].expect("LPOP k").reply("+job")
 	popped.wantReply(t, "+job")
 }
+
+// The first pop is a retry, whose earlier attempt took the last element. It outlives its time, since the pop behind it is awaited.
+func TestAbsentKeyDoesNotAnswerAPopWithItsCallersID(t *testing.T) {
+	t.Parallel()
+	f := newFakeCluster(t)
+	node, c := f.nodes[0], f.client(Options{QuietAfter: time.Hour, Timeout: time.Hour})
+	stream, turn := c.Stream(), firstTurn()
+	retried := send(t, stream.InTurn(turn), "ONCE", idNow("mine"), "LPOP", "k")
+	retry := node.expect("LPOP k")
+	turn.Number++
+	send(t, stream.InTurn(turn), "RPOP", "k")
+	plain := node.expect("RPOP k")
+	c.mu.Lock()
+	c.starvedUntil = now() + time.Hour // so that the node is not taken for silent
+	c.unlock()
+	f.showsPreflights.Store(true)
+	stream.ExpireTurns(clustermap.SlotOf("k"), turn.Number)
+	retry.reply("-TRYAGAIN")
+	plain.reply("-UNKNOWN")
+	node.expect("EXISTS k").reply(":0")
+	node.expect("LPOP k").reply("+job")
+	retried.wantReply(t, "+job")
+}

@@ -78,6 +78,33 @@ func TestWritersMakeEveryWrite(t *testing.T) {
 	}
 }
 
+func TestDirectWriteInPlaceNeedsNoSeparateSync(t *testing.T) {
+	q, f := newQueue(t, 0)
+	var system unix.Statfs_t
+	if must(0, unix.Fstatfs(int(f.Fd()), &system)); system.Type != unix.EXT4_SUPER_MAGIC {
+		t.Skip("other file systems may decline every such write")
+	}
+	data := block(t, 1)
+	must(0, <-submit(q, f, data, 0))
+	counted := &syncCounter{testFile: f}
+	// The kernel declines one now and then, as when the disk's queue is full or the file's time is due to change.
+	for attempts := 0; counted.syncs == attempts; attempts++ {
+		if must(0, <-submit(q, counted, data, 0)); attempts == 1000 {
+			t.Fatal("every write was followed by a sync")
+		}
+	}
+}
+
+type syncCounter struct {
+	*testFile
+	syncs int
+}
+
+func (f *syncCounter) SyncData() error {
+	f.syncs++
+	return nil
+}
+
 // heldFile's writes wait until all of them have begun.
 type heldFile struct {
 	*testFile

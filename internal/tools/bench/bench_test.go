@@ -245,12 +245,23 @@ func testEcho(t *testing.T, session *Session) {
 func testReconnect(t *testing.T, session *Session) {
 	plan := testPlan()
 	requireRight(t, runAndVerify(t, session, plan))
-	before := session.servers[0].sender
+	before := &closeNoter{sender: session.servers[0].sender}
+	session.servers[0].sender = before
 	plan.ReconnectAfter = time.Millisecond
 	requireRight(t, runAndVerify(t, session, plan))
-	if session.servers[0].sender == before {
-		t.Error("the first client is still in use")
+	if session.servers[0].sender == before || !before.closed {
+		t.Error("the first client is still in use, or open")
 	}
+}
+
+type closeNoter struct {
+	sender
+	closed bool
+}
+
+func (c *closeNoter) Close() error {
+	c.closed = true
+	return c.sender.Close()
 }
 
 func testInterruptedRun(t *testing.T, session *Session) {
