@@ -76,4 +76,17 @@ These changed with [open shares](open-shares.md), after ec9da4a4. Package `lockt
 ## `outrunLog` in the tests of moves
 
 It wrote 6 MiB once, and waited for every log to be under 4. One run waited in vain at 4,912 KiB, which is six usual files and one whose room had doubled four times, as it does when many segments await a flush. Nothing ends that last segment but more writes.
-It now writes further rounds while it waits, and demands the same share of all that it has written. The cause is inferred from that size. **No second reader has checked this.**
+It now writes further rounds while it waits, and demands the same share of all that it has written. The cause is inferred from that size.
+
+## The generator, the disk queue and three tests of load
+
+| test | verdict |
+| --- | --- |
+| `outrunLog` | As strict for its purpose. A log that is under two thirds of all that was written can't reach back to before the first round, however many there were |
+| `testReconnect` in the benchmark | **Weaker, and now restored.** It no longer checked that a replaced client is closed |
+| `testEventLoops` | As strict. It has moved to `TestBothTallowTargets`, and still asserts that a fast run has loops and that a slow one drops them |
+| The two tests of the benchmark's resends | As strict. Overload is now retried by `fleet`, where `TestOverloadGetsFewAttempts` has the refusal behind a doubt |
+| `sys/diskqueue` | **Weaker, and now restored.** Nothing showed that a direct write ever goes without a separate sync. `TestDirectWriteInPlaceNeedsNoSeparateSync` does. No test of that package sees whether such a write asks for `RWF_DSYNC` |
+| `TestCopies` | As strict. The deadline only catches a hang, and still does |
+| `TestASurgeWithoutIDsIsPushedBackAndNotRefused` | Its timeout of 4 s is stricter than the default, since a refusal is wrong for longer. But it sends only one command to one slot, and so missed [a bug](bugs/impatient-parts.md) |
+| `TestThirdReplicaHasEveryWriteWhenBothOthersAreRolledBack` | New, and replaces nothing. It runs only on request, so CI checks R19 in the protocol alone, and not that a node's frames reach its sockets before its replies |

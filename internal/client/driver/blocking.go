@@ -287,7 +287,9 @@ func mayPass(err error) bool {
 }
 
 // atOnce returns a Caller whose blocking commands do not wait.
-func (c *Client) atOnce() Caller { return Caller{client: c, origin: origin{neverWaits: true}} }
+func (c *Client) atOnce() Caller {
+	return Caller{client: c, origin: origin{neverWaits: true, turn: c.turn}}
+}
 
 // findPrimary follows a round that has failed. An ordinary read waits out a failover, and corrects the routes.
 func (c *Client) findPrimary(ctx context.Context, key []byte, cause error) {

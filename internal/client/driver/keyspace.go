@@ -100,6 +100,7 @@ func (c *Client) partitions(ctx context.Context) (all keyspace.Partitions, err e
 func newPartitionRequest(partition clustermap.PartitionID, count int, args []string) *request {
 	slot, _ := partition.Slots(count)
 	r := newRawRequest(slot, append([]string{"TALLOW", "PARTITION", strconv.Itoa(int(partition))}, args...)...)
+	r.turn.Patient = true // one refusal would waste the whole walk
 	if command.Lookup([]byte(args[0])).Is(command.Write) {
 		r.access = logged
 	}

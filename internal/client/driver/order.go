@@ -22,6 +22,12 @@ func (c Caller) InTurn(turn turns.Turn) Caller {
 	return c
 }
 
+// AsPatientAs is for the parts of a gateway's command, which have no turns of their own. An overload treats them like that command.
+func (c Caller) AsPatientAs(whole turns.Turn) Caller {
+	c.turn.Patient = whole.Patient
+	return c
+}
+
 // ForRun is for an edge, to which another client sends its runs on one connection. It returns a stream of its own for the run
 // that began with some command. Resent says that the request repeats one whose reply that client has lost.
 func (c Caller) ForRun(first uint64, resent bool) Caller {

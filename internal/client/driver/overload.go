@@ -44,8 +44,9 @@ func (b *retryBudget) spend() bool {
 	return true
 }
 
-// TellOfOverloads has the client set a flag whenever a node refuses it for overload. Call it before the first request.
-func (c *Client) TellOfOverloads(heard *atomic.Bool) { c.overloadHeard = heard }
+// TellOfOverloads has a gateway's client set a flag whenever a node refuses it for overload. Call it before the first request.
+// The gateway then decides what is refused: a request without a turn, such as a look at a blocking command's keys, is patient.
+func (c *Client) TellOfOverloads(heard *atomic.Bool) { c.overloadHeard, c.turn.Patient = heard, true }
 
 // answerShed retries a request that a node had no time for, or gives up on it.
 // A doubtful one is always retried, since only its stored reply can end the doubt.

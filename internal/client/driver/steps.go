@@ -71,7 +71,7 @@ func (c *Client) seemsToServe(slot clustermap.Slot) bool {
 
 func (h *host) Send(m *coordinator.Message) {
 	r := newStep(m.Slot, m.Key, m.Payload)
-	r.sender = h.caller.sender
+	r.sender, r.turn.Patient = h.caller.sender, h.caller.turn.Patient
 	if mayHoldData := m.Kind == twophase.Decide || m.Kind == twophase.GiveUp; mayHoldData && h.isAwaited {
 		r.taking.Takes, r.lengthy = true, true
 	}

@@ -78,7 +78,7 @@ func (h *handler) claimAndSend(s *split, requestID []byte) {
 		}
 		h.sendParts(s, [][]byte{[]byte("ONCE"), partsID})
 	})
-	h.stream.SendMulti(s.ctx, h.startPart(claim, s.parts[0].Slot, sizeOf(args), true),
+	h.stream.AsPatientAs(s.whole.Turn).SendMulti(s.ctx, h.startPart(claim, s.parts[0].Slot, sizeOf(args), true),
 		driver.Command{"ONCE", id.Text, "EXISTS", args[0]}, driver.Command{"ECHO", whole.Fingerprint})
 }
 
@@ -103,7 +103,7 @@ func (h *handler) sendParts(s *split, wrapper [][]byte) {
 		s.values = make([]driver.Reply, whole.KeyCount())
 	}
 	s.due, s.command, s.parts = len(parts), command.Command{}, nil
-	stream := h.limitStart(h.stream, s.whole)
+	stream := h.limitStart(h.stream, s.whole).AsPatientAs(s.whole.Turn)
 	for _, part := range parts {
 		op, args := h.conn.NewPart(func(op *conn.Call) { s.take(part.Keys, op) }), whole.ArgsFor(part.Keys...)
 		stream.Send(s.ctx, h.startPart(op, part.Slot, sizeOf(args), s.whole.Write), wrapper, s.spec.Name, args[1:])
