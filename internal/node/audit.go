@@ -156,6 +156,7 @@ func (a *auditor) digest(p clustermap.PartitionID, origin clustermap.NodeID, tak
 		n.logger.Debug("an audit ended early", "partition", p, "error", err)
 		return
 	}
+	n.logger.Debug("took a digest", "partition", p, "position", at, "digest", digest)
 	m, frame := n.Map(), wire.AppendUint(nil, uint64(p), uint64(at.Epoch), uint64(at.Seq), digest, uint64(origin))
 	if hashes != nil {
 		frame = wire.AppendUint(frame, hashes.Miscounts, hashes.OtherKeys)

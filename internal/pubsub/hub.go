@@ -67,6 +67,24 @@ func (h *Hub) NoteMap() {
 	for group, f := range h.followers {
 		h.updateView(m, group, f)
 	}
+	if err := refusalIn(m); err != nil {
+		for _, f := range h.followers {
+			for l := range f.topics {
+				for topic := range l.topics {
+					h.revoke(l, topic, err)
+				}
+			}
+		}
+	}
+}
+
+// refusalIn returns why a cluster carries no messages, if another one serves in its place. Its subscribers would wait in vain.
+// One that is yielding still has its last writes' messages to deliver.
+func refusalIn(m *clustermap.Map) error {
+	if refusal := m.Standby.Role.Refusal(); clustermap.IsForAnotherCluster(refusal) {
+		return command.Error(refusal)
+	}
+	return nil
 }
 
 func (h *Hub) updateView(m *clustermap.Map, group groupID, f *followers) {

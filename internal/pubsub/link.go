@@ -104,6 +104,9 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 	if err := l.Guard.check(request, topic); err != nil {
 		return nil, err
 	}
+	if err := refusalIn(h.currentMap()); err != nil && (request == askSubscribe || request == askPost) {
+		return nil, err
+	}
 	switch request {
 	case askSubscribe:
 		return resp.AppendWireInt(dst, count), h.subscribe(l, topic, count)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/duplex"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -161,7 +162,7 @@ func valueOf(reply []byte, err error) (resp.Value, error) {
 
 // lastingRefusal returns the refusal in an error, if another attempt would meet it too.
 func lastingRefusal(err error) error {
-	if refusal, isRefusal := errors.AsType[command.Error](err); isRefusal && !refusal.Refusal().InvitesRetry() {
+	if refusal, isRefusal := errors.AsType[command.Error](err); isRefusal && (!refusal.Refusal().InvitesRetry() || clustermap.IsForAnotherCluster(string(refusal))) {
 		return refusal
 	}
 	return nil

@@ -43,6 +43,11 @@ func (r Role) Refusal() string {
 	}
 }
 
+// IsForAnotherCluster reports whether a refusal says that another cluster serves in this one's place, so that waiting would not help.
+func IsForAnotherCluster(refusal string) bool {
+	return refusal == Follows.Refusal() || refusal == Replaced.Refusal()
+}
+
 // Standby is a cluster's place in a pair. It is zero below Level6, and at a source that has only ever been followed.
 // docs/failover.md has the rules, S1 to S5.
 type Standby struct {

@@ -40,6 +40,17 @@ func (h *History) Holds(p clustermap.Position) bool {
 	return ok && at == p
 }
 
+// LastUpTo returns the last entry that is not of a later epoch than the given one, or else that of Base.
+func (h *History) LastUpTo(epoch clustermap.Epoch) clustermap.Seq {
+	last := h.Base.Seq
+	for _, end := range h.Ends {
+		if end.Epoch <= epoch {
+			last = end.Seq
+		}
+	}
+	return last
+}
+
 // Extend makes p the last entry. Those between the old End and p share p's epoch.
 func (h *History) Extend(p clustermap.Position) {
 	if n := len(h.Ends); n > 0 && h.Ends[n-1].Epoch == p.Epoch {

@@ -89,6 +89,7 @@ func (h *Host) TakeBase(id clustermap.PartitionID, base Snapshot, installed func
 }
 
 // commitPulled lets the replica apply up to the map's limit, as far as its log is known to be the source's (S2).
+// A limit may be an end that never committed (C5). What a later epoch has put in its place is from after the cut.
 func (r *Replica) commitPulled() {
 	committed, _ := r.history.At(r.commit)
 	limit := r.host.clusterMap.Standby.Limit(r.id, committed)
@@ -98,7 +99,7 @@ func (r *Replica) commitPulled() {
 	if r.history.Holds(limit) {
 		r.pull.matched = max(r.pull.matched, limit.Seq)
 	}
-	if through := min(limit.Seq, r.pull.matched, r.synced); through > r.commit {
+	if through := min(limit.Seq, r.history.LastUpTo(limit.Epoch), r.pull.matched, r.synced); through > r.commit {
 		r.commit = through
 		r.Touch()
 	}

@@ -100,3 +100,18 @@ func TestTapGivesOnlyCommittedEntriesThatFollowTheReaders(t *testing.T) {
 		}
 	}
 }
+
+func TestBackupGivesWhatItKnowsToBeCommittedWhenAskedFor(t *testing.T) {
+	c := newTestCluster(t)
+	r, tap := c.partner.host.replicas[0], c.partner.host.Tap(1)
+	tap.AtBackups = true
+	tapLog(c.partner)
+	c.write(0)
+	c.round(c.partner)
+	if through, lost := tap.Unread(after(1, 1)); through != r.commit || through >= r.End().Seq || lost {
+		t.Errorf("with %d of %d entries committed it answered %d, %v", r.commit, r.End().Seq, through, lost)
+	}
+	if _, lost := tap.Unread(after(1, r.commit)); !lost {
+		t.Error("it does not say that it has nothing more")
+	}
+}

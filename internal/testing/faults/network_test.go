@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"regexp"
@@ -16,6 +17,8 @@ import (
 const (
 	// controllers stands for all of them, as one end of a route. The other ends are processes' names.
 	controllers = "controllers"
+	// standbyNodes stands for all those of a standby, which call this cluster's.
+	standbyNodes = "standby"
 	// publicHost is what nodes advertise. Their peer ports there belong to the proxies.
 	publicHost = "127.0.0.2"
 )
@@ -122,6 +125,8 @@ func (n *network) admit(l *link, fromCaller bool, data []byte) bool {
 	if l.from == "" && fromCaller {
 		if match := hello.FindSubmatch(data); match != nil {
 			l.from = "n" + string(match[1])
+		} else if bytes.Contains(data, []byte(`"sender":"standby `)) {
+			l.from = standbyNodes
 		}
 	}
 	direction := l.route

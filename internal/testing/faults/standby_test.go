@@ -1,0 +1,389 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/tools/admin"
+)
+
+const regionPartitions = 8
+
+// A region is one cluster of a pair.
+type region struct {
+	*rig
+	// ownLog is how much each node had logged when a new standby gave up its own data, whose positions mean something else.
+	ownLog map[*process]int
+}
+
+// startRegions starts two clusters of those sizes. Their logs are short, and every replica often logs a digest.
+func startRegions(t *testing.T, sourceNodes, standbyNodes int, env ...string) (source, standby *region) {
+	t.Helper()
+	t.Parallel()
+	start := func(nodes int) *region {
+		r := startRig(t, testcluster.Options{Nodes: nodes, Partitions: regionPartitions, Env: append([]string{
+			"TALLOW_MEMORY=512MiB", "TALLOW_KEEP_LOG=1MiB", "TALLOW_AUDIT_INTERVAL=1s", "TALLOW_LOG_LEVEL=debug", "TALLOW_CLUSTER_SECRET=both-regions-know-this"}, env...)})
+		r.client = r.newClient()
+		return &region{rig: r}
+	}
+	return start(sourceNodes), start(standbyNodes)
+}
+
+func (r *region) follow(source *region) {
+	r.t.Helper()
+	r.MustRun("standby", "follow", source.ControllerList())
+	r.ownLog = map[*process]int{}
+	for _, node := range r.Nodes {
+		r.ownLog[node] = len(node.Log())
+	}
+}
+
+// awaitInstant waits until a standby has all that was acknowledged before the call.
+func (r *region) awaitInstant() {
+	r.t.Helper()
+	now := time.Now().UnixMilli()
+	r.awaitStatus("caught up", func(s *admin.Status) bool { return s.Healthy && s.Standby != nil && s.Standby.Instant > now })
+}
+
+// outgrowLogs writes until the nodes have trimmed all that they could, so that a reader without a lease needs bases.
+func (r *region) outgrowLogs() {
+	r.t.Helper()
+	for i := range 8 * regionPartitions {
+		r.expect("+OK", "SET", fmt.Sprint("ballast", i), strings.Repeat("x", 128<<10))
+	}
+}
+
+// bases counts those that the running nodes have pulled since they started.
+func (r *region) bases() (count int) {
+	r.t.Helper()
+	for _, node := range r.Nodes {
+		reply, err := ask(node, testcluster.Patience, "INFO", "everything")
+		found := regexp.MustCompile(`standby_bases_total:(\d+)`).FindSubmatch(reply.Bytes)
+		if found == nil {
+			r.t.Fatalf("%s answers INFO with %s (%v)", node.Name, reply, err)
+		}
+		bases, _ := strconv.Atoi(string(found[1]))
+		count += bases
+	}
+	return count
+}
+
+// expectRefusal waits until every node says why the cluster serves nothing.
+func (r *region) expectRefusal(why string) {
+	r.t.Helper()
+	for _, node := range r.Nodes {
+		for _, command := range [][]string{{"ZCARD", board}, {"SET", "stray", "1"}, {"PUBLISH", "news", "1"}} {
+			testcluster.Eventually(r.t, func() error {
+				if reply, err := ask(node, time.Second, command...); err != nil || reply.Kind != resp.Error || !strings.Contains(string(reply.Bytes), why) {
+					return fmt.Errorf("%s answers %q with %s (%v)", node.Name, command, reply, err) //nolint:errorlint // It may be nil.
+				}
+				return nil
+			})
+		}
+	}
+}
+
+var digestLine = regexp.MustCompile(`took a digest.* partition=(\d+) position=(\S+) digest=(\d+)`)
+
+type auditedAt struct{ partition, position string }
+
+func (r *region) digestsOf(node *process) map[auditedAt]string {
+	digests := map[auditedAt]string{}
+	for _, line := range digestLine.FindAllStringSubmatch(node.Log()[r.ownLog[node]:], -1) {
+		digests[auditedAt{line[1], line[2]}] = line[3]
+	}
+	return digests
+}
+
+// expectSameData waits until three replicas of each of a standby's partitions have been through a new audit of the source's.
+// Their digests must equal the source's, then and at every earlier one.
+func (r *region) expectSameData(source *region) {
+	r.t.Helper()
+	ofSource := func() map[auditedAt]string {
+		all := map[auditedAt]string{}
+		for _, node := range source.Nodes {
+			maps.Copy(all, source.digestsOf(node))
+		}
+		return all
+	}
+	old := ofSource()
+	r.await("every replica of the standby has been compared", func() bool {
+		want, agreeing, compared := ofSource(), map[auditedAt]int{}, map[string]bool{}
+		for _, node := range r.Nodes {
+			for at, digest := range r.digestsOf(node) {
+				if want[at] != "" && want[at] != digest {
+					r.t.Fatalf("at %v, %s of the standby has the digest %s, and the source %s", at, node.Name, digest, want[at])
+				}
+				if agreeing[at]++; agreeing[at] == 3 && want[at] != "" && old[at] == "" {
+					compared[at.partition] = true
+				}
+			}
+		}
+		return len(compared) == regionPartitions
+	})
+	r.expectAuditsAgreed()
+}
+
+// A season is game servers that each send score updates and matches in turn. A match is a block across three slots.
+// Each event is repeated under its request ID, at whichever region is current, until it is acknowledged.
+type season struct {
+	t       *testing.T
+	region  atomic.Pointer[client.Client]
+	played  atomic.Int64
+	ending  atomic.Bool
+	playing sync.WaitGroup
+	servers [8][]seasonEvent
+}
+
+type seasonEvent struct {
+	id           string
+	acknowledged time.Time
+}
+
+func startSeason(first *region) *season {
+	s := &season{t: first.t}
+	s.region.Store(first.client)
+	for server := range s.servers {
+		s.playing.Go(func() {
+			for number := 0; !s.ending.Load(); number++ {
+				id := client.NewRequestID(time.Now(), fmt.Sprint(server, "-", number))
+				s.send(server, number, id)
+				s.servers[server] = append(s.servers[server], seasonEvent{id, time.Now()})
+				s.played.Add(1)
+				time.Sleep(2 * time.Millisecond)
+			}
+		})
+	}
+	first.t.Cleanup(s.end)
+	return s
+}
+
+func (s *season) end() {
+	s.ending.Store(true)
+	s.playing.Wait()
+}
+
+// awaitPlay waits for many more events.
+func (s *season) awaitPlay(r *region) {
+	s.t.Helper()
+	goal := s.played.Load() + 200
+	r.await("the season goes on", func() bool { return s.played.Load() >= goal })
+}
+
+// send gives up only if there is no region.
+func (s *season) send(server, number int, id string) {
+	for current := s.region.Load(); current != nil && s.t.Context().Err() == nil; current = s.region.Load() {
+		ctx, cancel := context.WithTimeout(s.t.Context(), 2*time.Second)
+		once, err := current.Once(id), error(nil)
+		if number%2 == 0 {
+			_, err = once.Do(ctx, "ZINCRBY", board, 1, server)
+		} else {
+			_, err = once.Multi(ctx, client.Command{"ZINCRBY", board, 1, server}, client.Command{"INCR", fmt.Sprint("won", server)}, client.Command{"DECR", fmt.Sprint("paid", server)})
+		}
+		if cancel(); err == nil {
+			return
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// counted returns how many of a server's events a region has. They must be its first ones, each whole.
+func (s *season) counted(r *region, server int) int {
+	s.t.Helper()
+	number := func(command ...any) int {
+		reply, err := r.client.Do(s.t.Context(), command...)
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		text, _ := reply.Text()
+		value, _ := strconv.Atoi(text)
+		return value
+	}
+	score, won, paid := number("ZSCORE", board, server), number("GET", fmt.Sprint("won", server)), number("GET", fmt.Sprint("paid", server))
+	if won != score/2 || paid != -won {
+		s.t.Fatalf("server %d has a score of %d, which takes %d matches, but wallets of %d and %d", server, score, score/2, won, paid)
+	}
+	return score
+}
+
+func (s *season) expectExact(r *region) {
+	s.t.Helper()
+	for server, events := range s.servers {
+		if counted := s.counted(r, server); counted != len(events) {
+			s.t.Errorf("server %d sent %d events, and %d have counted", server, len(events), counted)
+		}
+	}
+}
+
+func TestStandbyKeepsUpThroughFaultsOnBothSides(t *testing.T) {
+	source, standby := startRegions(t, 5, 4)
+	s := startSeason(source)
+	standby.follow(source)
+	standby.expectRefusal("is a standby")
+	for _, r := range []*region{source, standby} {
+		victim := r.Nodes[0]
+		victim.Kill()
+		s.awaitPlay(source)
+		victim.Start()
+		r.awaitWhole()
+		r.MustRun("drain", r.Nodes[1].Name)
+		standby.awaitInstant()
+	}
+	standby.Nodes[2].Wipe()
+	standby.Nodes[2].Start()
+	standby.awaitWhole()
+	standby.expectSameData(source)
+}
+
+func TestStandbyOutlastsACutLink(t *testing.T) {
+	source, standby := startRegions(t, 4, 3)
+	s := startSeason(source)
+	standby.follow(source)
+	cutLink := func() {
+		standby.awaitInstant()
+		for _, node := range source.Nodes {
+			source.network.cut(node.Name, standbyNodes)
+		}
+		source.outgrowLogs()
+	}
+
+	// The leases keep the logs. A drain's newcomers never had those, so the backups send them.
+	standby.expectSameData(source)
+	before := standby.bases()
+	cutLink()
+	drained := source.Primary(board)
+	source.MustRun("drain", drained.Name)
+	source.network.reset()
+	standby.expectSameData(source)
+	if copied := standby.bases() - before; copied > 0 {
+		t.Errorf("%d partitions were copied again, though the source had their logs", copied)
+	}
+
+	// A restart ends a node's leases.
+	cutLink()
+	for _, node := range source.Nodes {
+		node.Stop()
+		node.Start()
+		source.awaitWhole()
+	}
+	source.awaitTrimmed(drained)
+	source.network.reset()
+	standby.expectSameData(source)
+	if standby.bases() == before {
+		t.Error("the standby has caught up without a base")
+	}
+	standby.MustRun("standby", "promote")
+	s.region.Store(standby.client)
+	s.end()
+	s.expectExact(standby)
+}
+
+// awaitTrimmed returns once no node but an idle one has the log segments that it has now.
+func (r *region) awaitTrimmed(idle *process) {
+	r.t.Helper()
+	var old []string
+	for _, node := range r.Nodes {
+		if node != idle {
+			old = append(old, logSegments(node)...)
+		}
+	}
+	r.await("the logs are trimmed", func() bool {
+		r.outgrowLogs()
+		return !slices.ContainsFunc(r.Nodes, func(node *process) bool {
+			return slices.ContainsFunc(logSegments(node), func(name string) bool { return slices.Contains(old, name) })
+		})
+	})
+}
+
+func TestResendsCountOnceAfterTheSourceIsLost(t *testing.T) {
+	source, standby := startRegions(t, 3, 3)
+	s := startSeason(source)
+	standby.follow(source)
+	s.awaitPlay(source)
+	standby.awaitInstant()
+	s.awaitPlay(source)
+	source.KillAll()
+	lostAt := time.Now()
+	s.ending.Store(true) // so that each server gives up one event at most
+	s.region.Store(nil)
+	s.end()
+	standby.Nodes[0].Restart() // its log has entries past the instant
+
+	if _, err := standby.Run("standby", "promote"); err == nil {
+		t.Fatal("it was promoted without its source, and with no consent to a loss")
+	}
+	standby.MustRun("standby", "promote", "--accept-data-loss")
+	instant := time.UnixMilli(standby.awaitStatus("promoted", func(s *admin.Status) bool { return s.Healthy }).Standby.Instant)
+	t.Logf("it lost %v", lostAt.Sub(instant))
+	s.region.Store(standby.client)
+	var resending sync.WaitGroup
+	for server, events := range s.servers {
+		if counted := s.counted(standby, server); counted < len(events) && events[counted].acknowledged.Before(instant) {
+			t.Errorf("event %d of server %d was acknowledged before the instant, and is lost", counted, server)
+		}
+		resending.Go(func() {
+			for number, event := range events {
+				s.send(server, number, event.id)
+			}
+		})
+	}
+	resending.Wait()
+	s.expectExact(standby)
+
+	// The old source learns of its successor, and then follows it.
+	source.StartAll()
+	source.expectRefusal("has been replaced")
+	standby.expect(":0", "EXISTS", "stray")
+	source.follow(standby)
+	source.expectSameData(standby)
+}
+
+func TestSwitchThereAndBackLosesAndCopiesNothing(t *testing.T) {
+	certificate := testcluster.NewCertificate(t)
+	from, to := startRegions(t, 3, 3, "TALLOW_CLUSTER_TLS_CERT="+certificate.Cert, "TALLOW_CLUSTER_TLS_KEY="+certificate.Key, "TALLOW_CLUSTER_TLS_CA="+certificate.CA)
+	s := startSeason(from)
+	to.follow(from)
+	to.expectSameData(from)
+	before := from.bases() + to.bases()
+	for range 2 {
+		s.awaitPlay(from)
+		news, err := from.client.Subscribe(t.Context(), client.Channel("news"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		to.MustRun("standby", "promote")
+		s.region.Store(to.client)
+		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+		if _, err := news.Receive(ctx); err == nil || ctx.Err() != nil {
+			t.Errorf("a subscriber at the old source is left waiting: %v", err)
+		}
+		cancel()
+		from.expectRefusal("is a standby")
+		s.awaitPlay(to)
+		from.expectSameData(to)
+		from, to = to, from
+	}
+	s.end()
+	s.expectExact(from)
+	if copied := from.bases() + to.bases() - before; copied > 0 {
+		t.Errorf("the switches copied %d partitions", copied)
+	}
+}
+
+func logSegments(node *process) []string {
+	names, _ := filepath.Glob(filepath.Join(node.Dir, "*", "*.wal"))
+	return names
+}
