@@ -14,7 +14,9 @@ import (
 // gets what the rest leaves.
 type budget struct {
 	total   int64
+	program int64 // the executable
 	store   int64 // cache, block cache and memtables
+	boards  int64 // the store by which the share of sorted sets is sized, so that a larger executable makes no board too large
 	clients int64 // requests and replies
 	tail    int64 // log entries not yet applied
 	window  int64 // entries on their way to one peer
@@ -25,8 +27,9 @@ const (
 	MinMemory = 64 << 20
 	// UsualMemory is the default budget where memory is plentiful.
 	UsualMemory = 2 << 30
-	// programBytes is how much of the executable is resident.
-	programBytes = 32 << 20
+	// programBytes is the executable's code and constants, nearly all of which a kernel that maps files in large pieces keeps resident.
+	// The smallest nodes can't spare that, and set aside leastProgram or a third.
+	programBytes, leastProgram = 56 << 20, 32 << 20
 	// The heap passes its limit by what is allocated during one collection, so some of the budget is left for that.
 	overshootShare, mostOvershoot = 20, 96 << 20
 	// A collection that is short of CPU lasts as long in a small node, so that leaves leastOvershoot, or an eighth.
@@ -40,9 +43,12 @@ const (
 )
 
 func divideMemory(total int64) budget {
+	program, store := min(max(total/3, leastProgram), programBytes), total*70/100
 	return budget{
 		total:   total,
-		store:   total * 70 / 100,
+		program: program,
+		store:   store - (program - leastProgram),
+		boards:  store,
 		clients: total * 10 / 100,
 		tail:    min(max(total/32, (total-256<<20)/8), 64<<20), // entries that do not fit are read back from the log
 		window:  min(total/64, 8<<20),
@@ -56,7 +62,7 @@ func (n *Node) heapLimit() int64 {
 
 func (b budget) heapLimit(offHeap, largestRecord int64) int64 {
 	overshoot := min(max(b.total/overshootShare, min(b.total/8, leastOvershoot)), mostOvershoot)
-	usual := b.total - programBytes - offHeap - overshoot
+	usual := b.total - b.program - offHeap - overshoot
 	return max(usual-largestCopies*largestRecord, usual/2)
 }
 

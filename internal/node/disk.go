@@ -73,7 +73,7 @@ func (n *Node) openLog() (err error) {
 func (n *Node) storeOptions() records.Options {
 	log := n.log
 	return records.Options{
-		Dir: n.folder.path(storeDir), FS: n.files(), Memory: n.budget.store, OpenFiles: n.config.OpenFiles.Store, Post: n.Post,
+		Dir: n.folder.path(storeDir), FS: n.files(), Memory: n.budget.store, SortedSetsLike: n.budget.boards, OpenFiles: n.config.OpenFiles.Store, Post: n.Post,
 		DiskReserve: n.config.DiskReserve, OtherwiseFull: func() bool { return log.Stats().DiskFull },
 		Owner: n.folder.owner(), Reached: records.Stamp(log.NotedStore()), OnFlush: n.noteFlush, Verify: n.folder.Suspect,
 		OnScarce: func(belowReserve, short bool) { log.SetFrugal(logMustGiveWay(n.Map(), belowReserve, short)) },

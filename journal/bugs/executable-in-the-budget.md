@@ -1,0 +1,9 @@
+# A small node came within 3 MiB of its memory
+
+**How it showed.** `TestSortedSetsThatDoNotFitTogetherTakeTurns` peaked at 152 to 157 MiB of its 160, and each new feature brought it closer.
+
+**Cause.** The budget set aside 32 MiB for the executable. Its code and constants have grown to 52 MiB, and how much of that is mapped is the kernel's choice: 35 MiB of a copied file, and 49 of one that the linker had just written.
+
+**Fix.** The budget sets aside 56 MiB, or a third of a small node's, and takes the difference from the heap and the store. The largest board stays as it was. Lowering only the heap's limit changed nothing, since two boards already pass it.
+
+**Result.** That test peaks at 149 to 153 MiB. The rest is the boards, which a node of this size must hold since earlier releases did.
