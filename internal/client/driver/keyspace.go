@@ -14,7 +14,7 @@ import (
 var errNeedsTallow = errors.New("tallow: cluster-wide commands are not available with Options.RedisCluster")
 
 // DBSize counts the keys in the cluster.
-func (c *Client) DBSize(ctx context.Context) (int64, error) {
+func (c Caller) DBSize(ctx context.Context) (int64, error) {
 	all, err := c.partitions(ctx)
 	if err != nil {
 		return 0, err
@@ -23,7 +23,7 @@ func (c *Client) DBSize(ctx context.Context) (int64, error) {
 }
 
 // RandomKey draws a key. It first counts the keys of every partition.
-func (c *Client) RandomKey(ctx context.Context) (key string, found bool, err error) {
+func (c Caller) RandomKey(ctx context.Context) (key string, found bool, err error) {
 	all, err := c.partitions(ctx)
 	if err != nil {
 		return "", false, err
@@ -32,7 +32,7 @@ func (c *Client) RandomKey(ctx context.Context) (key string, found bool, err err
 }
 
 // FlushAll deletes every key, one partition at a time. If only some partitions answer, it fails with ErrUnknown.
-func (c *Client) FlushAll(ctx context.Context) error {
+func (c Caller) FlushAll(ctx context.Context) error {
 	all, err := c.partitions(ctx)
 	if err != nil {
 		return err
@@ -49,7 +49,7 @@ func (c *Client) FlushAll(ctx context.Context) error {
 }
 
 // Scan returns some keys and the cursor for the next call. The options are those of SCAN.
-func (c *Client) Scan(ctx context.Context, cursor uint64, options ...string) (keys []string, next uint64, err error) {
+func (c Caller) Scan(ctx context.Context, cursor uint64, options ...string) (keys []string, next uint64, err error) {
 	all, err := c.partitions(ctx)
 	if err != nil {
 		return nil, 0, err
@@ -61,20 +61,20 @@ func (c *Client) Scan(ctx context.Context, cursor uint64, options ...string) (ke
 }
 
 // DoOnPartition runs one partition's share of DBSIZE, RANDOMKEY, SCAN or FLUSHALL.
-func (c *Client) DoOnPartition(ctx context.Context, id clustermap.PartitionID, args ...string) (Reply, error) {
-	routes, err := c.topology(ctx)
+func (c Caller) DoOnPartition(ctx context.Context, id clustermap.PartitionID, args ...string) (Reply, error) {
+	routes, err := c.client.topology(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return c.await(ctx, newPartitionRequest(id, routes.partitionCount(), args))
+	return c.client.await(ctx, c.newPartitionRequest(id, routes.partitionCount(), args))
 }
 
 // partitions returns all the cluster's partitions.
-func (c *Client) partitions(ctx context.Context) (all keyspace.Partitions, err error) {
-	if c.options.RedisCluster {
+func (c Caller) partitions(ctx context.Context) (all keyspace.Partitions, err error) {
+	if c.client.options.RedisCluster {
 		return all, errNeedsTallow
 	}
-	routes, err := c.topology(ctx)
+	routes, err := c.client.topology(ctx)
 	if err != nil {
 		return all, err
 	}
@@ -87,7 +87,7 @@ func (c *Client) partitions(ctx context.Context) (all keyspace.Partitions, err e
 		replies := make([]resp.Value, len(ids))
 		var requests group
 		for i, id := range ids {
-			c.submit(ctx, newPartitionRequest(id, count, args), requests.add(func(reply Reply) (err error) {
+			c.client.submit(ctx, c.newPartitionRequest(id, count, args), requests.add(func(reply Reply) (err error) {
 				replies[i], err = resp.ParseValue(reply.Clone())
 				return err
 			}))
@@ -97,12 +97,12 @@ func (c *Client) partitions(ctx context.Context) (all keyspace.Partitions, err e
 	return all, nil
 }
 
-func newPartitionRequest(partition clustermap.PartitionID, count int, args []string) *request {
+func (c Caller) newPartitionRequest(partition clustermap.PartitionID, count int, args []string) *request {
 	slot, _ := partition.Slots(count)
 	r := newRawRequest(slot, append([]string{"TALLOW", "PARTITION", strconv.Itoa(int(partition))}, args...)...)
 	r.turn.Patient = true // one refusal would waste the whole walk
 	if command.Lookup([]byte(args[0])).Is(command.Write) {
-		r.access = logged
+		r.access, r.lateAt = logged, c.lateAt
 	}
 	return r
 }

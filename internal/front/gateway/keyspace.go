@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -17,16 +18,21 @@ type walk struct {
 	stop context.CancelFunc
 }
 
+// walker returns the Caller for a walk. As limitStart does, it keeps a FLUSHALL from starting late.
+func (h *handler) walker(op *conn.Call) driver.Caller {
+	return h.client.LateIn(op.LateAt() - h.conn.Now())
+}
+
 // runOnCluster runs a command that spans all partitions.
 func (h *handler) runOnCluster(op *conn.Call, parsed *command.Command) {
-	request, cluster := keyspace.NewRequest(parsed), h.client
+	request, cluster := keyspace.NewRequest(parsed), h.walker(op)
 	h.runWalk(op, parsed.Writes(), func(ctx context.Context) ([]byte, error) { return request.Run(ctx, cluster) })
 }
 
 // RunOnPartition runs the command within TALLOW PARTITION, for an edge whose connection has nothing under way.
 func (h *handler) RunOnPartition(op *conn.Call, id clustermap.PartitionID, parsed *command.Command) {
 	h.useProtocol()
-	cluster, words := h.client, make([]string, len(parsed.Args))
+	cluster, words := h.walker(op), make([]string, len(parsed.Args))
 	for i, arg := range parsed.Args {
 		words[i] = string(arg)
 	}

@@ -62,6 +62,38 @@ func TestWriteThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) {
 	}
 }
 
+// The same for FLUSHALL, which reaches each partition by another path.
+func TestFlushThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	for _, stays := range []bool{false, true} {
+		proxies := proxy.Start(t, cluster.Seeds())
+		address := start(t, Config{
+			Cluster: driver.Options{Seeds: cluster.Seeds(), Dial: proxy.Dialer(proxies.Addresses), Timeout: time.Hour, QuietAfter: time.Hour},
+			Clients: conn.Config{PlainWriteTimeout: time.Hour},
+		})
+		u := connect(t, address)
+		u.script("SET k v => +OK")
+		resume, cancel := make(chan struct{}), &proxy.Fault{Marker: "CANCEL", Garbles: true, Times: 1}
+		proxies.Inject(proxy.Fault{Marker: "FLUSHALL", Stalls: call.LateWrite + 200*time.Millisecond, Until: resume, Times: 1, Next: cancel})
+		u.send("FLUSHALL")
+		awaitStruck(t, proxies, 1)
+		if stays {
+			close(resume)
+			if got := u.read().String(); got != "+OK" {
+				t.Errorf("got %s, want +OK", got)
+			}
+			u.script("EXISTS k => :0")
+			continue
+		}
+		_ = u.socket.(*net.TCPConn).CloseWrite()
+		_, _ = io.ReadAll(u.socket) // the gateway has given the write up
+		close(resume)
+		awaitStruck(t, proxies, 2)
+		connect(t, address).script("APPEND k w => :2") // a write is logged behind a flush that has started
+	}
+}
+
 func awaitStruck(t *testing.T, proxies *proxy.Set, times int64) {
 	testcluster.Eventually(t, func() error {
 		if proxies.Spoiled.Load() < times {

@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/front/admin"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/session"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -255,6 +256,8 @@ func (h *handler) runOnPartition(op *conn.Call, id []byte, args [][]byte, relays
 		op.Refuse(err.Error())
 	case !parsed.Spec.Is(command.PerPartition):
 		op.Refuse("ERR TALLOW PARTITION cannot run '" + parsed.Spec.Name + "'")
+	case parsed.Writes() && h.isPastStart():
+		op.Refuse(call.ErrLate.Error())
 	case relays && h.conn.Pipeline().UnderWay() == 0:
 		if denial := h.denialOf(&parsed); denial != nil {
 			op.Refuse(denial.Error())

@@ -23,5 +23,7 @@ func (h *handler) limitStart(op *conn.Call, unixMilli int64, isJudgedNow bool) {
 }
 
 func (h *handler) isLate(op *conn.Call) bool {
-	return h.startBy != 0 && h.conn.Now() > h.startBy && op.Is(pipeline.PlainWrite|pipeline.WriteWithID)
+	return h.isPastStart() && op.Is(pipeline.PlainWrite|pipeline.WriteWithID)
 }
+
+func (h *handler) isPastStart() bool { return h.startBy != 0 && h.conn.Now() > h.startBy }
