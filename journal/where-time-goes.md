@@ -140,3 +140,8 @@ Edges have cured the primary's packets. These are its stages and one edge's, in 
 3. Waits were long, and some requests refused, for 17 s after an edge was killed, in which the primary was killed too. That is not traced.
 
 Tallow's own work at the primary is not the limit: it was half idle at every rate.
+
+## The event again, with pulls in flight
+
+**The question.** Pulls now overlap, and updates no longer wait for reads. Do the same 24 edges carry the whole event, do reads grow in step with 2, 4 and 8 edges, and do the controllers add edges by themselves?
+One machine can't run 24 copies of 40 million members, and its imitation of a small machine's network hid both faults of the first try.
