@@ -241,6 +241,9 @@ func (w *world) clogLinks(inst *instance) func() {
 // starveBackup leaves one backup behind, while the partition goes on.
 func (w *world) starveBackup(*instance) func() {
 	p := w.somePartition()
+	if len(p.Backups()) == 0 { // at a standby
+		return nil
+	}
 	backup := pick(w.random, p.Backups()...)
 	return pick(w.random, w.cut, w.clog)(at(w.instanceOf(p.Primary().Node)), at(w.instanceOf(backup.Node)))
 }

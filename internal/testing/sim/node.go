@@ -116,6 +116,9 @@ func (n *node) serve(self clustermap.Member, first *clustermap.Map) {
 	n.repeat(&n.process, n.plan.tuning.Tick, func() {
 		n.host.Tick(n.clockOf(n.machine).UnixMilli(), n.log.stalled())
 		n.noteTime()
+		if n.source != nil {
+			n.source.pull(n)
+		}
 	})
 	n.repeat(&n.process, 500*time.Millisecond, func() {
 		n.reportUsage()
@@ -136,7 +139,7 @@ func (n *node) savePeerMarks() {
 func (n *node) reportUsage() {
 	usage := &control.Usage{Disk: control.Disk{Room: 1 << 40}}
 	for status := range n.host.Replicas() {
-		if weight := mix(n.seed, uint64(status.Partition))%8 + 1; status.Leading {
+		if weight := mix(n.seed, uint64(status.Partition))%8 + 1; status.Leading || n.clusterMap.Standby.Role == clustermap.Follows {
 			usage.Partitions = append(usage.Partitions,
 				control.PartitionUsage{Partition: status.Partition, Bytes: int64(weight << 26), OpsPerSecond: float32(1000 * weight)})
 		}
@@ -178,6 +181,7 @@ func (n *node) adopt(next *clustermap.Map) {
 				h.rewrite(p.Epoch)
 			}
 		}
+		n.notePromotion(next)
 		n.host.SetMap(next)
 		return
 	}

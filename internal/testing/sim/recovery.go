@@ -159,7 +159,7 @@ func (w *world) unsettled() string {
 		}
 	}
 	for _, p := range m.Partitions {
-		if p.Phase != clustermap.Active {
+		if p.Phase.FailsOver() {
 			return "a partition has no primary"
 		}
 		outOfSync := func(r clustermap.Replica) bool { return !failover.InSync(m, p, r.Node) }

@@ -48,6 +48,7 @@ type world struct {
 	losses
 	clocks
 	panics
+	standbyRun
 	seed     uint64
 	plan     plan
 	trace    io.Writer
@@ -73,6 +74,9 @@ type world struct {
 // nil. If trace is not nil, it gets the story of the run, which it does not alter.
 func Run(seed uint64, coverage Coverage, trace io.Writer) *Violation {
 	w := newWorld(seed, coverage, trace)
+	if seed >= FirstStandbySeed {
+		return w.play(w.followAndPromote)
+	}
 	return w.play(w.strikeAtRandom)
 }
 
@@ -90,6 +94,12 @@ func newWorld(seed uint64, coverage Coverage, trace io.Writer) *world {
 	w.random = rand.New(rand.NewPCG(seed, mix(seed, 1)))
 	w.plan = drawPlan(w.random)
 	w.maps = &mapHistory{world: w, digests: map[clustermap.Stamp]uint64{}, latest: &clustermap.Map{}}
+	if seed >= FirstStandbySeed {
+		if w.plan.allowStandby(); seed%4 == 0 {
+			w.plan.allowFiveCopies(w.random)
+		}
+		return w
+	}
 	if seed >= FirstHomeSeed {
 		w.plan.allowHome()
 	}

@@ -137,6 +137,7 @@ func (s *store) advance(p clustermap.PartitionID, entry *call.Entry, op *operati
 	if entry.Seq != data.applied.Seq+1 {
 		s.fail(brokenContract, "%v applies %v to partition %d after %v", s.self, entry.Position, p, data.applied)
 	}
+	s.checkLineage(p, entry)
 	data.applied = entry.Position
 	data.digest = mix(data.digest, uint64(entry.Epoch), uint64(entry.Time), uint64(entry.Seed))
 	if op != nil {

@@ -48,6 +48,9 @@ func TestBrokenRulesAreCaught(t *testing.T) {
 	for _, b := range backupReadBreakages {
 		requireCaught(b, "TestSeedsWithBackupReads", violationLine, "-sim.safety")
 	}
+	for _, b := range standbyBreakages {
+		requireCaught(b, "TestSeedsAsAStandby", violationLine, "-sim.safety")
+	}
 	for _, b := range fiveCopiesStalls {
 		requireCaught(b, "TestSeedsWithFiveCopies", stallLine)
 	}
