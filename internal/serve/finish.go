@@ -56,7 +56,7 @@ func (h *Host) redirect(request *call.Request) {
 		config := h.Map().Partitions[request.Partition]
 		request.MovedTo = config.Leader.Node
 		if request.MovedTo == 0 {
-			request.MovedTo = config.Backups()[0].Node
+			request.MovedTo = config.InSync[min(1, len(config.InSync)-1)].Node // a promoted standby's set may have no backup
 		}
 		if request.MovedTo != h.Self().Node {
 			h.finish(request, call.Moved)

@@ -42,7 +42,8 @@ func (w *world) startSource() *source {
 		s.write(&s.logs[p])
 	}
 	own := &process{turn: func(event func()) { event() }}
-	w.repeat(own, pick[time.Duration](w.random, 5, 20, 100)*time.Millisecond, func() { s.write(&s.logs[w.random.IntN(len(s.logs))]) })
+	// The slowest replicas read one entry from their logs in each sync's time, and must keep up.
+	w.repeat(own, max(4*w.plan.syncTime, pick[time.Duration](w.random, 10, 100)*time.Millisecond), func() { s.write(&s.logs[w.random.IntN(len(s.logs))]) })
 	w.repeat(own, pick[time.Duration](w.random, 50, 200)*time.Millisecond, s.cut)
 	return s
 }
