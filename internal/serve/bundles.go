@@ -29,9 +29,7 @@ func (r *partition) hasOpened(e *call.Entry) bool {
 // openCalls opens those of the first of the next entries, and adds them to what the Machine is shown next.
 func (r *partition) openCalls(entries []call.Entry) {
 	h := r.host
-	for r.opened.Len() > 0 {
-		r.dropNextCall()
-	}
+	r.dropCalls()
 	writes := r.inflight.writes.Items()
 	for i, bytes := 0, 0; i < min(len(entries), openedCalls) && bytes < openedBytes; i++ {
 		e := &entries[i]
@@ -42,6 +40,12 @@ func (r *partition) openCalls(entries []call.Entry) {
 		if i < len(writes) {
 			prefetch.Value(writes[i].Request)
 		}
+	}
+}
+
+func (r *partition) dropCalls() {
+	for r.opened.Len() > 0 {
+		r.dropNextCall()
 	}
 }
 

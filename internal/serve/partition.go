@@ -106,6 +106,7 @@ func (r *partition) Interrupt(why replica.Interruption) {
 	case replica.CopyLost:
 		r.inflight.abandon()
 		r.waiting = false // the load may never end
+		r.dropCalls()     // a standby's source has other entries at the same positions
 	}
 }
 

@@ -71,13 +71,6 @@ func (k *Keeper) Observe(m *clustermap.Map) {
 	}
 }
 
-// KeepTime carries the time, if it is known, into an epoch that the keeper has not asked for. Call it before Observe.
-func (k *Keeper) KeepTime() {
-	if k.known && k.proposed == nil {
-		k.proposed = new(k.offset)
-	}
-}
-
 // Answer returns what to tell the node whose reading has just come.
 func (k *Keeper) Answer(now time.Time, m *clustermap.Map, reading control.ClockReading) control.ClusterTime {
 	told := control.ClusterTime{Keeper: k.id(), Sent: k.elapsed(now), Echo: reading.Sent}

@@ -229,9 +229,6 @@ func (l *leader) applied(before *clustermap.Map, outcome failover.Outcome) {
 		l.keeper = clock.NewKeeper(c.now, c.state.Map)
 	}
 	l.director.Observe(c.now)
-	if before.Standby.Promotion != c.state.Map.Standby.Promotion {
-		l.keeper.KeepTime()
-	}
 	l.keeper.Observe(c.state.Map)
 	if c.state.Map != before {
 		delta := c.state.Map.Since(before.Version)

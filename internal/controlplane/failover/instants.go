@@ -228,7 +228,7 @@ func (d *Director) upkeep(p *clustermap.Partition, instant *clustermap.Cut) Upke
 		return u
 	}
 	set, arrived := d.keepingUp(p, instant)
-	if u.Arrived = arrived && p.Moving() && !d.state.doubts(p.ID); u.Arrived {
+	if u.Arrived = arrived && p.Moving(); u.Arrived {
 		set = slices.DeleteFunc(set, func(member clustermap.Member) bool { return !slices.Contains(d.state.Goals[p.ID].Target, member.Node) })
 	} else {
 		u.Discard = d.nextToDiscard(p, instant)
@@ -263,22 +263,26 @@ func (d *Director) keepingUp(p *clustermap.Partition, instant *clustermap.Cut) (
 // instant it takes one, and only if another is left, and too few others could ever make a later instant (S4).
 func (d *Director) nextToDiscard(p *clustermap.Partition, instant *clustermap.Cut) (nodes []clustermap.NodeID) {
 	var stuck []clustermap.NodeID
-	hopeful := 0
+	var hopeful []*clustermap.Node
 	for _, replica := range p.Replicas {
 		switch h := d.holderOf(p, replica); {
-		case h == nil:
-			hopeful += demerit(replica.Discard && !d.silent(replica.Node))
-		case replica.Discard || !h.Lost:
-			hopeful++
+		case d.silent(replica.Node):
+		case h == nil || replica.Discard || !h.Lost:
+			hopeful = append(hopeful, d.state.Map.Node(replica.Node))
 		case h.keepsUp(instant) && !broken.Rule("S4 the last holder of the instant is discarded"):
 			stuck = append(stuck, replica.Node)
 		default:
-			nodes = append(nodes, replica.Node)
-			hopeful++
+			nodes, hopeful = append(nodes, replica.Node), append(hopeful, d.state.Map.Node(replica.Node))
 		}
 	}
-	if hopeful <= p.Quorum() && len(stuck) > 0 && d.machinesWhere(p, func(h *holder) bool { return h.keepsUp(instant) }) > 1 {
-		nodes = append(nodes, stuck[len(stuck)-1])
+	if len(stuck) == 0 || d.state.spanMachines(hopeful, p.Quorum()+1) {
+		return nodes
+	}
+	for _, node := range slices.Backward(stuck) {
+		isNeeded := !slices.ContainsFunc(hopeful, func(other *clustermap.Node) bool { return other.Machine == d.state.Map.Node(node).Machine })
+		if isNeeded && d.machinesWhere(p, func(h *holder) bool { return h.from.Node != node && h.keepsUp(instant) }) > 0 {
+			return append(nodes, node)
+		}
 	}
 	return nodes
 }

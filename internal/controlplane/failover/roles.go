@@ -276,15 +276,14 @@ func (e *edit) promote(order *Promote, unixSeconds int64) error {
 
 // goOnFromInstant is a forced recovery of every partition, with the instant as its floor (S5).
 func (e *edit) goOnFromInstant(unixSeconds int64) error {
-	source := cmp.Or(e.Map.Standby.Source, &clustermap.Source{Clock: e.Map.Clock}) // it has just handed over, and its data is its own
+	source := cmp.Or(e.Map.Standby.Source, &clustermap.Source{Clock: e.Map.LoggedClock()}) // it has just handed over, and its data is its own
 	generation := max(source.Generation, e.Map.Generation()) + 1
 	if generation > clustermap.MaxGeneration {
 		return fmt.Errorf("generation %d is above the last one, %d", generation, clustermap.MaxGeneration)
 	}
 	standby := e.takeRole(clustermap.Promoting)
 	standby.Term++
-	standby.Promotion = clustermap.Promotion{Instant: standby.Instant.Time, At: unixSeconds * 1000, Generation: generation}
-	e.Map.Clock = source.Clock.After(clustermap.ClockChange{}, e.Map.Version) // the partitions have counted the source's steps
+	standby.Promotion = clustermap.Promotion{Instant: standby.Instant.Time, At: unixSeconds * 1000, Generation: generation, Stepped: source.Clock.Stepped - e.Map.Clock.Stepped}
 	standby.Source, standby.Horizon = nil, nil
 	dated := date(unixSeconds)
 	for i, end := range standby.Instant.Ends {

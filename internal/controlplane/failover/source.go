@@ -20,7 +20,7 @@ func SourceMapOf(m *clustermap.Map) *SourceMap {
 	settings := m.Since(0)
 	settings.Nodes, settings.Partitions, settings.RollCall = nil, nil, nil
 	settings.Users, settings.Standby = &m.Users, &clustermap.Standby{Role: m.Standby.Role, Term: m.Standby.Term, Peer: m.Standby.Peer}
-	routes := &clustermap.Source{Version: m.Version, Generation: m.Generation(), Clock: m.Clock}
+	routes := &clustermap.Source{Version: m.Version, Generation: m.Generation(), Clock: m.LoggedClock()}
 	for _, node := range m.Nodes {
 		routes.PeerAddrs = append(routes.PeerAddrs, node.PeerAddr)
 	}

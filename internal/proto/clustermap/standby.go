@@ -101,6 +101,8 @@ type Promotion struct {
 	Generation uint32 `cbor:"3,keyasint,omitempty"`
 	// Switched says that the source had stopped first, so that nothing was lost.
 	Switched bool `cbor:"4,keyasint,omitempty"`
+	// Stepped is by how much the steps of the clock that the partitions had counted exceeded the cluster's own, in milliseconds.
+	Stepped int64 `cbor:"9,keyasint,omitempty"`
 }
 
 // An IDHold stops the time by which request IDs age at a promotion's instant, until one retention after the order. However long
@@ -122,13 +124,21 @@ func (p Promotion) idHold(retention time.Duration) IDHold {
 	return IDHold{At: p.Instant, Until: max(p.At, p.Instant) + retention.Milliseconds()}
 }
 
+// LoggedClock is the Clock as partitions' logs name it. A promoted cluster keeps its own time, but
+// must not use an epoch that its source has, and must go on from the steps that were counted there.
+func (m *Map) LoggedClock() Clock {
+	const versionBits = 48
+	promotion := m.Standby.Promotion
+	return Clock{Epoch: Version(promotion.Generation)<<versionBits | m.Clock.Epoch, Stepped: m.Clock.Stepped + promotion.Stepped}
+}
+
 // Source says where a standby's replicas pull from.
 type Source struct {
 	// Version is that of the source's map.
 	Version Version `cbor:"1,keyasint,omitempty"`
 	// Layout names the last of its maps that changed a partition. A source that lacks it has gone back to old folders.
 	Layout Stamp `cbor:"5,keyasint,omitzero"`
-	// Clock is the source's, which a promotion adopts.
+	// Clock is its [Map.LoggedClock].
 	Clock Clock `cbor:"6,keyasint,omitzero"`
 	// PeerAddrs has that of the source's node n at index n-1.
 	PeerAddrs []string `cbor:"2,keyasint,omitempty"`

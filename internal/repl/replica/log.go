@@ -105,8 +105,15 @@ func (r *Replica) writeLog() {
 	}
 	prev, _ := r.history.At(r.logged)
 	h.log.Append(r.id, prev.Epoch, r.tailFrom(r.logged+1))
-	h.syncing.Push(syncWait{mark: h.log.Mark(), replica: r, seq: end, rewrites: r.rewrites})
 	r.logged = end
+	r.noteWhenSynced()
+}
+
+// noteWhenSynced has all that is logged count as synced once it is.
+func (r *Replica) noteWhenSynced() {
+	if r.synced < r.logged {
+		r.host.syncing.Push(syncWait{mark: r.host.log.Mark(), replica: r, seq: r.logged, rewrites: r.rewrites})
+	}
 }
 
 // cutLog forgets the entries after seq. The caller appends their replacement,

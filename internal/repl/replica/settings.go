@@ -11,7 +11,8 @@ import (
 func (h *Host) refreshSettings() {
 	next := h.clusterMap.Settings()
 	if h.KnowsTime() {
-		next.ClockEpoch, next.ClockStepped = h.clock.epoch, h.clusterMap.Clock.Stepped
+		logged := h.clusterMap.LoggedClock()
+		next.ClockEpoch, next.ClockStepped = logged.Epoch, logged.Stepped
 	}
 	if next == h.settings {
 		return

@@ -113,7 +113,9 @@ func (r *Replica) returnToInstant() {
 		return
 	}
 	if end := standby.Instant.Ends[r.id]; r.history.Holds(end) && r.commit <= end.Seq && end != r.End() {
+		r.writeLog()
 		r.cutLog(end.Seq)
+		r.noteWhenSynced() // the cut has voided a sync under way, and no entry need follow
 	}
 }
 
