@@ -91,18 +91,19 @@ func (e *edit) setDiscard(id clustermap.PartitionID, node clustermap.NodeID, dis
 	p.Replicas = slices.Clone(p.Replicas)
 	for i := range p.Replicas {
 		if replica := &p.Replicas[i]; replica.Node == node {
-			replica.Discard, replica.Since = discard, p.Changed
+			replica.Discard, replica.Discarded, replica.Since = discard, !discard, p.Changed
 		}
 	}
 }
 
-// discardOldFolder is for a node that starts on a folder from before the cluster gave up its own data.
+// discardOldFolder is for a node that starts on a folder from before a discard. A log notes a map before any entry that is pulled under it.
 func (e *edit) discardOldFolder(node clustermap.NodeID, r control.Registration) {
-	if known := r.Stamp().Version; known == 0 || known >= e.Map.Standby.Emptied || broken.Rule("S2 an old folder keeps its own entries") {
+	known := r.Stamp().Version
+	if known == 0 || broken.Rule("S2 an old folder keeps its own entries") {
 		return
 	}
 	for _, p := range e.Map.Partitions {
-		if _, assigned := p.Replica(node); assigned {
+		if replica, assigned := p.Replica(node); assigned && (known < e.Map.Standby.Emptied || replica.Discarded && known < replica.Since) {
 			e.setDiscard(p.ID, node, true)
 		}
 	}

@@ -150,6 +150,8 @@ type Replica struct {
 	// Discard asks the node to delete its copy, and to leave it empty. It is set only at a standby (S4), but lasts
 	// into any phase, until the node has said that it has. Since changes whenever it does.
 	Discard bool `cbor:"4,keyasint,omitempty"`
+	// Discarded says that it has done so, and that Since is from after that.
+	Discarded bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Primary returns the last active primary. It serves only if Phase is Active.

@@ -116,10 +116,10 @@ func (w *world) rollDiskBack(inst *instance) func() {
 	w.saw(diskRolledBack)
 	old, present := inst.oldFolder.clone(), inst.folder.clone()
 	inst.marks = nil // the whole machine is put back
-	switch w.random.IntN(4) {
-	case 0:
+	switch mix := w.random.IntN(4); {
+	case mix == 0 && !w.hasOwnData(old):
 		old.log, old.saved, old.savedBy = present.log, present.saved, present.savedBy
-	case 1:
+	case mix == 1:
 		old.data = present.data
 	}
 	return w.swapDisk(inst, old)

@@ -35,6 +35,10 @@ func (l *sourceLog) holds(at clustermap.Position) bool {
 	return at.Seq == 0 || int(at.Seq) <= len(l.entries) && l.entries[at.Seq-1].Position == at
 }
 
+func (l *sourceLog) hasLedTo(data *partitionData) bool {
+	return data.applied.Seq == 0 || l.holds(data.applied) && l.digests[data.applied.Seq-1] == data.digest
+}
+
 func (w *world) startSource() *source {
 	s := &source{world: w, logs: make([]sourceLog, w.plan.partitions), cutOff: map[*instance]int{}}
 	for p := range s.logs {

@@ -89,6 +89,14 @@ func (w *world) awaitInstant() {
 	})
 }
 
+// hasOwnData reports whether a standby's folder has data from before it followed. Nothing could tell that from the source's,
+// if it were put together with a later log and map.
+func (w *world) hasOwnData(d *disk) bool {
+	return w.source != nil && slices.ContainsFunc(w.partitionIDs(), func(p clustermap.PartitionID) bool {
+		return d.data[p].applied.Epoch.Generation() == 0 && !w.source.logs[p].hasLedTo(&d.data[p])
+	})
+}
+
 // canReturnTo reports whether a restart would find exactly so much of a partition, or could cut its log back to that.
 func (d *disk) canReturnTo(p clustermap.PartitionID, end clustermap.Position) bool {
 	return d.data[p].applied.Seq <= end.Seq && d.holds(p, end)
@@ -168,8 +176,8 @@ func (s *store) checkLineage(p clustermap.PartitionID, entry *call.Entry) {
 		return
 	}
 	var flaw string
-	switch l := &s.source.logs[p]; {
-	case !l.holds(data.applied) || data.applied.Seq > 0 && l.digests[data.applied.Seq-1] != data.digest:
+	switch {
+	case !s.source.logs[p].hasLedTo(&data.partitionData):
 		flaw = "that is not the source's data"
 	case entry.Epoch.Generation() > 0 && entry.Epoch.Generation() == s.promotion && data.applied != s.promoted.Ends[p]:
 		flaw = fmt.Sprintf("the instant is %v", s.promoted.Ends[p])
