@@ -105,6 +105,16 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The archive's newest instant is {{ $value }} s old. See the output of tallow archive."}
+      - alert: TallowStandbyLagging
+        expr: min(tallow_standby_lag_seconds and tallow_standby_promotable > 0) >= 30
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A promotion would now lose {{ $value }} s of writes. The standby's tallow status says why."}
+      - alert: TallowStandbyNotPromotable
+        expr: max(tallow_standby) > max(tallow_standby_promotable)
+        for: 10m
+        labels: {severity: warn}
+        annotations: {summary: "The standby has no instant to go on from yet. Its tallow status says what it waits for."}
       - alert: TallowArchiveGap
         expr: max(tallow_archive_gaps) > max(tallow_archive_gaps offset 15m)
         labels: {severity: warn}

@@ -204,6 +204,23 @@ tests:
       - expr: *firing
         eval_time: 6m
         exp_samples: [{labels: '{alertname="TallowClockSkew"}', value: 1}]
+  - name: a standby takes long to fill, and later loses its link
+    interval: 1m
+    input_series:
+      - {series: 'tallow_primaries{job="tallow",instance="n1"}', values: 0x40}
+      - {series: 'tallow_standby{job="tallow",instance="n1"}', values: 1x40}
+      - {series: 'tallow_standby_promotable{job="tallow",instance="n1"}', values: 0x14 1x25}
+      - {series: 'tallow_standby_lag_seconds{job="tallow",instance="n1"}', values: 0x14 1x9 60+60x4 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="TallowStandbyNotPromotable"}', value: 1}]
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 28m
+        exp_samples: [{labels: '{alertname="TallowStandbyLagging"}', value: 1}]
   - name: the archiver dies, and comes back
     interval: 1m
     input_series:

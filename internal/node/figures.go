@@ -83,6 +83,7 @@ func (n *Node) replicationFigures() []figure {
 		{"cluster_controllers_absent", int64(n.absentControllers), "Controllers that do not vote, as their leader last said."},
 		{"problems", int64(len(n.findings().Problems)), "Problems that this node reports to tallow status."},
 		{"clock_skew_seconds", n.clockSkew(), "This machine's clock, less the cluster's time; 0 while that is unknown."},
+		{"standby_lag_seconds", int64(n.Map().Standby.Lag(n.host.Now()).Seconds()), "Age of the instant to which this standby could be promoted; 0 without one."},
 		{"socket_threads", int64(n.loop.SocketThreads()), "Threads that serve clients' sockets; 0 while the main thread has time for them."},
 		{"core_busy_milliseconds_total", n.busy.Milliseconds(), "Time in which the core has worked, without clients' sockets."},
 		{"polling_milliseconds_total", n.loop.Spun().Milliseconds(), "CPU time in which threads have polled for work instead of sleeping."},
@@ -155,9 +156,12 @@ func oneIf(condition bool) int64 {
 	return 0
 }
 
-// serves reports whether p has a primary, and a quorum to commit with.
+// serves reports whether p has a primary, and a quorum to commit with. At a standby it need only keep up.
 func serves(m *clustermap.Map, p *clustermap.Partition) bool {
-	return p.Phase == clustermap.Active && m.Live(p.Leader) && p.HasQuorum(m.Live) && !m.Restore.UnderWay()
+	if p.Phase == clustermap.Following {
+		return p.KeepsUp(m.Live)
+	}
+	return p.Phase == clustermap.Active && m.Live(p.Leader) && p.HasQuorum(m.Live) && !m.Restore.UnderWay() && m.Standby.Role.ServesClients()
 }
 
 // clusterFigures describe the whole cluster, so every node gives about the same.
@@ -187,6 +191,8 @@ func clusterFigures(m *clustermap.Map) []figure {
 		{"cluster_partitions_unavailable", unavailable, "Partitions that lack a live primary or backup, or are being restored."},
 		{"cluster_partitions_degraded", degraded, "Partitions with fewer live replicas in sync than the cluster keeps."},
 		{"cluster_primaries_away", int64(m.PrimariesAway()), "Partitions led from outside the zones of tallow home."},
+		{"standby", oneIf(m.Standby.Role == clustermap.Follows), "1 while the cluster follows a source."},
+		{"standby_promotable", oneIf(m.Standby.Role == clustermap.Follows && m.Standby.Instant != nil), "1 while it is a standby with an instant to go on from."},
 		{"cluster_partitions_moving", moving, "Partitions being copied or handed over."},
 	}
 }

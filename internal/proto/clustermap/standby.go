@@ -92,6 +92,17 @@ func (s *Standby) Lag(now int64) time.Duration {
 	return time.Duration(max(now-s.Instant.Time, 0)) * time.Millisecond
 }
 
+// KeepsUp reports whether a majority of a Following partition's replicas are in its set, and work.
+func (p *Partition) KeepsUp(works func(Member) bool) bool {
+	working := 0
+	for _, member := range p.InSync {
+		if works(member) {
+			working++
+		}
+	}
+	return working > p.Quorum()
+}
+
 // A Promotion made a standby take writes.
 type Promotion struct {
 	// Instant is the time up to which it had everything, and At the time of the order. Both are in Unix milliseconds.

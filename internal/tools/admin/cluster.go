@@ -54,7 +54,7 @@ func (c *Cluster) Serving(p *clustermap.Partition) bool {
 // works is Serving or, at a standby, whether enough of p's replicas keep up.
 func (c *Cluster) works(p *clustermap.Partition) bool {
 	if p.Phase == clustermap.Following {
-		return len(slices.DeleteFunc(slices.Clone(p.InSync), func(member clustermap.Member) bool { return !c.present(member) })) > p.Quorum()
+		return p.KeepsUp(c.present)
 	}
 	return c.Serving(p)
 }
