@@ -5,7 +5,7 @@ groups:
     rules:
       # A dead cluster has no metrics to compare with anything, and no targets either if they are discovered.
       - alert: TallowOutage
-        expr: absent(tallow_primaries > 0)
+        expr: absent(tallow_primaries > 0 or tallow_standby > 0)
         for: 1m
         labels: {severity: page}
         annotations: {summary: "No node that can be scraped serves a partition. Run tallow status."}
