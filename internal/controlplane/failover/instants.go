@@ -121,8 +121,7 @@ func (d *Director) holderOf(p *clustermap.Partition, replica clustermap.Replica)
 	holders := d.watch(p).holders
 	for i := range holders {
 		h := &holders[i]
-		if h.from.Node == replica.Node && (h.Since == replica.Since || broken.Rule("S4 a copy counts after it was discarded")) &&
-			d.state.Map.Current(h.from) && !d.silent(replica.Node) {
+		if h.from.Node == replica.Node && h.Since == replica.Since && d.state.Map.Current(h.from) && !d.silent(replica.Node) {
 			return h
 		}
 	}

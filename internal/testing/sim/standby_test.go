@@ -26,7 +26,6 @@ var standbyBreakages = []breakage{
 	{"S2 a standby keeps its own entries"},
 	{"S2 an old folder keeps its own entries"},
 	{"S3 one replica makes an instant"},
-	{"S4 a copy counts after it was discarded"},
 	{"S4 a move ends before its target holds the instant"},
 	{"S4 the last holder of the instant is discarded"},
 	{"S5 a promoted log is not cut back", "S5 a log that runs past the instant may lead"},
