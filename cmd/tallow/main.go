@@ -29,6 +29,7 @@ type commandLine struct {
 	Copies           copiesCommand           `cmd:"" help:"Change how many replicas each partition has."`
 	Home             homeCommand             `cmd:"" help:"Keep primaries in some zones while they can stay there."`
 	Hot              hotCommand              `cmd:"" help:"Spread a hot key's clients over several nodes."`
+	Feed             feedCommand             `cmd:"" help:"Create or delete a change feed."`
 	Rebalance        rebalanceCommand        `cmd:"" help:"Even out the nodes' bytes and load."`
 	Recover          recoverCommand          `cmd:"" help:"Go on without machines that are gone for good, at the risk of losing writes."`
 	ResetDefaultUser resetDefaultUserCommand `cmd:"" help:"Let TALLOW_PASSWORD do everything again, if no user is left who may change users."`

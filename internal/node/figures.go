@@ -36,7 +36,7 @@ func (n *Node) figures() []figure {
 	var onCore []figure
 	n.OnCore(func() {
 		if n.host != nil {
-			onCore = slices.Concat(n.replicaFigures(), n.replicationFigures(), n.cacheFigures(), n.blockFigures(), n.archives.figures(), n.pullFigures())
+			onCore = slices.Concat(n.replicaFigures(), n.replicationFigures(), n.cacheFigures(), n.blockFigures(), n.feedFigures(), n.archives.figures(), n.pullFigures())
 		}
 	})
 	if onCore == nil {

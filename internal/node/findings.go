@@ -23,6 +23,7 @@ func (n *Node) findings() (found control.Findings) {
 	n.auditor.findDisputes(&found)
 	n.findStalls(&found)
 	n.findStrain(&found)
+	n.findFeedLag(&found)
 	return found
 }
 

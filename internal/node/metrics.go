@@ -31,6 +31,7 @@ func (n *Node) newCollector() monitor.Collector {
 			m.Add(f.name, f.help, float64(f.value))
 		}
 		m.Add("stalled_seconds", "How long the node has been too busy to update these figures.", age.Truncate(time.Second).Seconds())
+		m.Add("feed_lag_seconds", "Age of the oldest change that is on its way from here to a feed.", n.feedLag().Seconds())
 		m.Add("slow_calls_total", "Calls that have entered the slow log.", float64(n.slowLog.Total()))
 		n.addClientMetrics(m)
 		for _, count := range n.edge.gateway.Counts() {

@@ -60,6 +60,7 @@ type Node struct {
 	users     *users.Directory
 	slowLog   *slowlog.Log
 	surveys   *semaphore.Weighted
+	pumped    pumpState
 
 	syncTimes     prometheus.Histogram
 	damagedStores atomic.Int64 // as of the last usage report
@@ -258,6 +259,9 @@ func (n *Node) start(life context.Context, first *clustermap.Map) error {
 	n.tasks.Go(func() { n.auditor.start(life, n.config.AuditInterval) })
 	n.tasks.Go(func() { n.auditor.auditOldHashes(life, n.config.AuditInterval) })
 	n.tasks.Go(func() { n.followSlowLogSettings(life) })
+	n.tasks.Go(func() { n.reapExpiries(life) })
+	n.tasks.Go(func() { n.pumpFeeds(life) })
+	n.tasks.Go(func() { n.tendStreams(life) })
 	n.tasks.Go(func() { n.keepMapSaved(life) })
 	n.tasks.Go(func() { n.keepPeerMarksSaved(life) })
 	n.tasks.Go(func() { n.keepUsersCurrent(life) })

@@ -33,7 +33,7 @@ const (
 	shelfRetryDelay = 20 * time.Millisecond
 	maxIdleAskers   = 8
 
-	errNotPrimary = "TRYAGAIN this node is not a working primary of the shelf"
+	errNotPrimary = "TRYAGAIN this node is not a working primary of that key"
 )
 
 // A librarian is a node's end of the cluster's library of scripts.
@@ -43,13 +43,20 @@ type librarian struct {
 	// missedFlush has, as keys, the members for which repeatFlush has set a timer.
 	missedFlush sync.Map
 
-	mu   sync.Mutex
-	idle map[clustermap.Member]*peer.Conn
+	mu       sync.Mutex
+	idle     map[clustermap.Member]*peer.Conn
+	mostIdle int
 }
 
 func newLibrarian(n *Node) *librarian {
-	l := &librarian{node: n, idle: map[clustermap.Member]*peer.Conn{}}
+	l := newCourier(n, maxIdleAskers)
 	l.Library = library.Library{Cache: n.engine.Scripts(), Do: l.do, Announce: l.announce, Refer: l.refer, Dating: l.dating}
+	return l
+}
+
+// newCourier returns a librarian that only takes commands to their primaries, over links of its own.
+func newCourier(n *Node, mostIdle int) *librarian {
+	l := &librarian{node: n, idle: map[clustermap.Member]*peer.Conn{}, mostIdle: mostIdle}
 	context.AfterFunc(n.life, func() { l.swapIdle(clustermap.Member{}, nil) })
 	return l
 }
@@ -192,7 +199,7 @@ func (l *librarian) swapIdle(member clustermap.Member, conn *peer.Conn) *peer.Co
 		l.idle[member] = conn
 	}
 	for other, spare := range l.idle {
-		if len(l.idle) > maxIdleAskers || l.node.life.Err() != nil {
+		if len(l.idle) > l.mostIdle || l.node.life.Err() != nil {
 			_ = spare.Close()
 			delete(l.idle, other)
 		}

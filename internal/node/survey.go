@@ -19,9 +19,10 @@ const (
 	settingsInterval = time.Minute
 )
 
-// answerSurvey gives this node's own report. Only Data needs the core.
+// answerSurvey gives this node's own report. Only Data and Events need the core.
 func (n *Node) answerSurvey(question survey.Question) survey.Report {
 	report := n.slowLog.Answer(question)
+	report.Events = n.eventsReport(question.Events)
 	if question.Traffic {
 		report.Traffic, report.Gateways = n.server.Recorder().Traffic(), n.server.Gateways()
 	}
@@ -35,7 +36,12 @@ func (n *Node) answerSurvey(question survey.Question) survey.Report {
 }
 
 // surveyCluster is a survey.Cluster.
-func (n *Node) surveyCluster(ctx context.Context, question survey.Question) (survey.Report, error) {
+func (n *Node) surveyCluster(ctx context.Context, question survey.Question) (_ survey.Report, err error) {
+	if question.Events != nil && question.Events.Notify != nil {
+		if question.Events, err = n.setNotify(ctx, *question.Events.Notify); err != nil {
+			return survey.Report{}, err
+		}
+	}
 	if err := n.surveys.Acquire(ctx, 1); err != nil {
 		return survey.Report{}, err
 	}
@@ -43,6 +49,9 @@ func (n *Node) surveyCluster(ctx context.Context, question survey.Question) (sur
 	own, others := n.answerSurvey(question), n.othersToSurvey()
 	reports := survey.AskAll(ctx, others, question, n.dialSurvey)
 	sum := survey.Sum(question, append([]*survey.Report{&own}, reports...))
+	if question.Events != nil { // no map that the nodes have heard may be as new
+		sum.Events.Revision = max(sum.Events.Revision, question.Events.Revision)
+	}
 	for i, report := range reports {
 		if report == nil {
 			sum.Silent = append(sum.Silent, others[i].Name)

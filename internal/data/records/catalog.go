@@ -16,7 +16,7 @@ import (
 
 // State is what a partition holds beside its records. It changes atomically with them.
 type State struct {
-	// Area has the keys and Home has the request IDs. They are one area until Tx.ReplaceArea.
+	// Area has the keys and Home has the request IDs and the outbox. They are one area until Tx.ReplaceArea.
 	Area, Home       Area
 	Applied          Position
 	OwnTime, SetBack int64 // see time.go
@@ -32,7 +32,18 @@ type State struct {
 	Settings    clustermap.Settings
 	Blocks      *twophase.Records
 	Scripts     []byte // the shelf of loaded ones, which is replaced as Metadata is
+	Feeds       Feeds
 }
+
+// Feeds is a partition's part in them.
+type Feeds struct {
+	// Head and Tail are the offsets at which its outbox starts and ends.
+	Head, Tail uint64
+	Inboxes    []byte // replaced as Metadata is
+}
+
+// IsZero reports whether the partition has never had a part.
+func (f *Feeds) IsZero() bool { return f.Tail == 0 && len(f.Inboxes) == 0 }
 
 func emptyState(a Area) State { return State{Area: a, Home: a} }
 
@@ -45,10 +56,10 @@ func (s *State) NewGeneration() Generation {
 // A catalogEntry is a partition's record in the catalog. Its fields are varints, but for those in quotes, which are strings:
 //
 //	area, home, epoch, seq, time, keys, bytes, last generation, next expiry, version base, big keys, "metadata",
-//	condemned, "settings", set back, origin, count, generation*count, ["locks and commit records", "scripts"]
+//	condemned, "settings", set back, origin, count, generation*count, ["locks and commit records", "scripts", [head, tail, "inboxes"]]
 //
 // The generations are those of the large sorted sets that were in memory, which the next start loads. Format 1 has none, so it loads all.
-// The last two strings need clustermap.Level4, and are left out if both are empty.
+// What is in brackets needs clustermap.Level4 and Level6, and is left out if it is empty.
 type catalogEntry struct {
 	state     State
 	condemned bool
@@ -73,8 +84,11 @@ func (e *catalogEntry) appendRecord(dst []byte) []byte {
 	if s.Blocks != nil {
 		blocks = s.Blocks.Append(nil)
 	}
-	if len(blocks)+len(s.Scripts) > 0 {
+	if len(blocks)+len(s.Scripts) > 0 || !s.Feeds.IsZero() {
 		dst = wire.AppendBytes(wire.AppendBytes(dst, blocks), s.Scripts)
+	}
+	if !s.Feeds.IsZero() {
+		dst = wire.AppendBytes(wire.AppendUint(dst, s.Feeds.Head, s.Feeds.Tail), s.Feeds.Inboxes)
 	}
 	return dst
 }
@@ -99,6 +113,9 @@ func (e *catalogEntry) parse(record []byte) error {
 			s.Blocks, err = twophase.ParseRecords(blocks)
 		}
 		s.Scripts = bytes.Clone(r.Bytes())
+	}
+	if r.Len() > 0 && err == nil {
+		s.Feeds = Feeds{r.Uint(), r.Uint(), bytes.Clone(r.Bytes())}
 	}
 	return errors.Join(err, r.Err())
 }

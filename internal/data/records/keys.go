@@ -21,6 +21,7 @@ import (
 //	area(4) 'm' generation(8) slot(8)         → a list's element or bundle; a fraction(4) may follow
 //	area(4) 'o' generation(8) cursor(4) name  → a score; in Pebble, part of a bucket
 //	area(4) 'r' anything                      → the request-ID table's record
+//	area(4) 't' end(8)                        → a part of the feeds' outbox
 //
 // The methods that end in Key append one to dst.
 type Area uint32
@@ -42,6 +43,7 @@ const (
 	spacePartitions space = 'p'
 	spaceRequestIDs space = 'r'
 	spaceLineage    space = 's'
+	spaceOutbox     space = 't'
 )
 
 // A Generation names the records of one collection. A committed one is never used
@@ -116,6 +118,16 @@ func (a Area) RequestIDKey(dst, key []byte) []byte {
 	return append(a.prefix(dst, spaceRequestIDs), key...)
 }
 
+// OutboxKey names the record of an outbox that ends at an offset.
+func (a Area) OutboxKey(dst []byte, end uint64) []byte {
+	return binary.BigEndian.AppendUint64(a.prefix(dst, spaceOutbox), end)
+}
+
+// Outbox spans the records that end after one offset, and no later than another.
+func (a Area) Outbox(after, through uint64) Span {
+	return Span{a.OutboxKey(nil, after+1), a.OutboxKey(nil, through+1)}
+}
+
 func catalogKey(dst []byte, id PartitionID) []byte {
 	return binary.BigEndian.AppendUint16(catalogArea.prefix(dst, spacePartitions), uint16(id))
 }
@@ -131,7 +143,7 @@ func NameOfHeaderKey(key []byte) []byte { return key[spaceBytes+cursorBytes:] }
 // NameOfMemberKey returns what MemberKey or ScoreKey was given.
 func NameOfMemberKey(key []byte) []byte { return key[generationBytes+cursorBytes:] }
 
-// NameOfListedKey returns what BigKey or RequestIDKey was given.
+// NameOfListedKey returns what BigKey, OutboxKey or RequestIDKey was given.
 func NameOfListedKey(key []byte) []byte { return key[spaceBytes:] }
 
 // ParseExpiryKey returns what ExpiryKey was given.

@@ -49,7 +49,7 @@ type spaceSink struct {
 
 func newSink(ctx context.Context, d *disk, checkSpace func() error) *Sink {
 	into := &Sink{ctx: ctx, disk: d, checkSpace: checkSpace, batch: d.db.NewBatch()}
-	into.spaces = map[space]*spaceSink{spaceKeys: {}, spaceMembers: {}, spaceScores: {}, spaceRequestIDs: {}}
+	into.spaces = map[space]*spaceSink{spaceKeys: {}, spaceMembers: {}, spaceScores: {}, spaceRequestIDs: {}, spaceOutbox: {}}
 	into.scores.merge, into.toTable = into.putStored, into.putInTable
 	return into
 }

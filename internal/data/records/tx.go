@@ -262,7 +262,7 @@ func (tx *Tx) Clear(keys Span) {
 	tx.changes.cleared = append(tx.changes.cleared, keys)
 }
 
-// ReplaceArea deletes every record but the request IDs, in constant time, by moving to an empty area.
+// ReplaceArea deletes every record but the request IDs and the outbox, in constant time, by moving to an empty area.
 func (tx *Tx) ReplaceArea() {
 	tx.Clear(Span{tx.Area.whole().From, tx.Area.RequestIDs().From})
 	if tx.Area != tx.Home {

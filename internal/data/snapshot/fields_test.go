@@ -24,6 +24,7 @@ func (t *transcript) Key(key values.KeyInfo) error     { return t.note("key %+v"
 func (t *transcript) Element(e values.Element) error {
 	return t.note("%s=%s@%d", e.Member, e.Value, e.ExpiresAt)
 }
+func (t *transcript) Outbox(piece []byte) error          { return t.note("outbox %q", piece) }
 func (t *transcript) RequestIDs(key, value []byte) error { return t.note("IDs %s=%s", key, value) }
 
 // feedExpiries passes on a hash with expiries, and a plain one.

@@ -21,7 +21,7 @@ func (s *Snapshot) AuditHashes() (digest uint64, found HashFindings, err error) 
 	miscounts, others := s.PassMiscounts(), xxhash.New()
 	digest, err = s.digest(func(all values.Visitor) error {
 		split := &hashSplitter{Visitor: all, others: NewWriter(others)}
-		return errors.Join(s.WalkKeys(split), split.others.Close())
+		return errors.Join(s.WalkState(split), split.others.Close())
 	})
 	return digest, HashFindings{miscounts.Load(), others.Sum64()}, err
 }

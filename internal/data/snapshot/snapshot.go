@@ -57,7 +57,7 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 
 // Digest hashes the logical content. Replicas at one position have the same digest,
 // whatever they have cached, swept or packed.
-func (s *Snapshot) Digest() (uint64, error) { return s.digest(s.WalkKeys) }
+func (s *Snapshot) Digest() (uint64, error) { return s.digest(s.WalkState) }
 
 func (s *Snapshot) digest(walkKeys func(values.Visitor) error) (uint64, error) {
 	digest := xxhash.New()

@@ -19,7 +19,9 @@ import (
 //	epoch seq time versionBase metadata settings setBack   version 1 has neither of the last two
 //	3 blocks                                               if there are locks or commit records
 //	4 scripts                                              if any are loaded
+//	5 head tail inboxes                                    if it has had a part in a feed
 //	1 name flags version expiry count [final] ([expiry] element)*count   for each key
+//	6 piece                                                for each piece of the outbox
 //	2 key value                                            for each request-ID record
 //	0
 //
@@ -33,6 +35,8 @@ const (
 	itemRequestIDs
 	itemBlocks
 	itemScripts
+	itemFeeds
+	itemOutbox
 )
 
 // Writer is a Visitor that writes a stream.
@@ -70,6 +74,10 @@ func (w *Writer) Begin(partition values.PartitionInfo) error {
 		w.putUints(itemScripts)
 		w.putString(partition.Scripts)
 	}
+	if feeds := &partition.Feeds; !feeds.IsZero() {
+		w.putUints(itemFeeds, feeds.Head, feeds.Tail)
+		w.putString(feeds.Inboxes)
+	}
 	return w.frames.sendFullFrames()
 }
 
@@ -95,6 +103,13 @@ func (w *Writer) Element(element values.Element) error {
 		var score [records.ScoreBytes]byte
 		w.putString(element.StoredValue(w.kind, &score))
 	}
+	return w.frames.sendFullFrames()
+}
+
+// Outbox implements Visitor.
+func (w *Writer) Outbox(piece []byte) error {
+	w.putUints(itemOutbox)
+	w.putString(piece)
 	return w.frames.sendFullFrames()
 }
 
@@ -124,11 +139,24 @@ func Read(source io.Reader, visitor values.Visitor) error {
 	if item == itemScripts {
 		partition.Scripts, item = r.readString(nil), r.Uint()
 	}
+	if item == itemFeeds {
+		partition.Feeds, item = records.Feeds{Head: r.Uint(), Tail: r.Uint(), Inboxes: r.readString(nil)}, r.Uint()
+	}
 	if r.err == nil {
 		r.stopOn(visitor.Begin(partition))
 	}
 	for ; item == itemKey; item = r.Uint() {
 		r.readKey()
+	}
+	left := partition.Feeds.Tail - partition.Feeds.Head
+	for ; item == itemOutbox; item = r.Uint() {
+		if r.value = r.readString(r.value); r.err == nil {
+			left -= uint64(len(r.value))
+			r.stopOn(visitor.Outbox(r.value))
+		}
+	}
+	if left != 0 && r.err == nil {
+		r.fail("the outbox has the wrong length")
 	}
 	for r.names.started = false; item == itemRequestIDs; item = r.Uint() {
 		key := r.readInOrder(&r.names, byteOrder)

@@ -103,6 +103,9 @@ func (s *Stream) First() ID { return s.first }
 // Top returns the ID of the newest entry, or zero.
 func (s *Stream) Top() ID { return s.top }
 
+// BodyBytes is the size of all bodies.
+func (s *Stream) BodyBytes() int64 { return s.bodyBytes }
+
 // UsualEntryBytes is the average size of a body.
 func (s *Stream) UsualEntryBytes() int { return int(s.bodyBytes / int64(max(s.Len(), 1))) }
 
@@ -226,6 +229,15 @@ func (s *Stream) Trim(count int) {
 	if s.first = s.entries.firstID(All); s.Len() == 0 {
 		s.top = ID{}
 	}
+}
+
+// ReplaceFirst gives the oldest entry another body, which must be short.
+func (s *Stream) ReplaceFirst(body []byte) {
+	old, _ := s.Entry(s.first)
+	s.releaseBody(old.value)
+	s.scratch = append(append(s.scratch[:0], inLeaf), body...)
+	s.entries.put(s.first.name(), s.scratch)
+	s.bodyBytes += int64(len(body))
 }
 
 func (s *Stream) releaseBody(value []byte) {

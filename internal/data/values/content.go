@@ -19,6 +19,7 @@ type PartitionInfo struct {
 	SetBack int64
 	Blocks  *twophase.Records
 	Scripts []byte
+	Feeds   records.Feeds
 }
 
 // KeyInfo describes a key in a snapshot.
@@ -85,6 +86,8 @@ type Visitor interface {
 	Key(key KeyInfo) error
 	// Element has a string's value in Member.
 	Element(element Element) error
+	// Outbox passes its next piece.
+	Outbox(piece []byte) error
 	// RequestIDs passes one record of the request-ID table, as that package wrote it.
 	RequestIDs(key, value []byte) error
 }

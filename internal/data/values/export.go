@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // Snapshot is a partition's logical content at one instant. Its methods are for use off the core. It
@@ -13,8 +14,9 @@ type Snapshot struct {
 	*records.Snapshot
 	store     *Store
 	partition records.PartitionID
-	ranges    int            // that are read side by side
-	miscounts *atomic.Uint64 // see PassMiscounts
+	ranges    int                // that are read side by side
+	miscounts *atomic.Uint64     // see PassMiscounts
+	events    *clustermap.Events // nil unless keys that await reaping are walked
 }
 
 // PassMiscounts has walks go on past the hashes that they report to Store.Miscounted, and returns a counter of those.
@@ -25,7 +27,7 @@ func (s *Snapshot) PassMiscounts() *atomic.Uint64 {
 
 // Snapshot opens a snapshot at the applied position. It shows nothing of an open Tx.
 func (p *Partition) Snapshot() *Snapshot {
-	return &Snapshot{Snapshot: p.Partition.Snapshot(), store: p.store, partition: p.ID()}
+	return &Snapshot{Snapshot: p.Partition.Snapshot(), store: p.store, partition: p.ID(), events: p.Events()}
 }
 
 // Position is the log position that the snapshot reflects. Any goroutine may call it.
@@ -34,9 +36,9 @@ func (s *Snapshot) Position() records.Position { return s.State.Applied }
 // Bytes is about the size of the snapshot's keys and values. Any goroutine may call it.
 func (s *Snapshot) Bytes() int64 { return s.State.Bytes }
 
-// Walk passes the snapshot's content to a visitor, leaving out expired keys.
+// Walk passes the snapshot's content to a visitor, leaving out expired keys unless they await reaping.
 func (s *Snapshot) Walk(visitor Visitor) error {
-	err := s.WalkKeys(visitor)
+	err := s.WalkState(visitor)
 	if err != nil {
 		return err
 	}
@@ -47,11 +49,25 @@ func (s *Snapshot) Walk(visitor Visitor) error {
 	})
 }
 
-// WalkKeys is Walk without the request-ID table.
+// WalkState is Walk without the request-ID table.
+func (s *Snapshot) WalkState(visitor Visitor) error {
+	if err := s.walkKeys(s.State.Feeds, visitor); err != nil {
+		return err
+	}
+	return s.Read(func(scan, _ records.ScanFunc) error { return s.walkOutbox(scan, visitor) })
+}
+
+// WalkKeys is WalkState without what has yet to be told, which is of no use to a restore.
 func (s *Snapshot) WalkKeys(visitor Visitor) error {
+	untold := *s
+	untold.events = nil
+	return untold.walkKeys(records.Feeds{}, visitor)
+}
+
+func (s *Snapshot) walkKeys(feeds records.Feeds, visitor Visitor) error {
 	return s.Read(func(scanKeys, scanMembers records.ScanFunc) error {
 		state := &s.State
-		err := visitor.Begin(PartitionInfo{state.Applied, state.OwnTime, state.VersionBase, state.Metadata, state.Settings, state.SetBack, state.Blocks, state.Scripts})
+		err := visitor.Begin(PartitionInfo{state.Applied, state.OwnTime, state.VersionBase, state.Metadata, state.Settings, state.SetBack, state.Blocks, state.Scripts, feeds})
 		if err != nil {
 			return err
 		}
@@ -71,7 +87,7 @@ func (s *Snapshot) walkSpan(scanKeys, scanMembers records.ScanFunc, headers reco
 func (s *Snapshot) walkKey(scan records.ScanFunc, name, record []byte, visitor Visitor) error {
 	h, packed := s.store.parseRecord(record)
 	if h.expiredAt(timeOf(&s.State, name)) {
-		return nil
+		return s.walkUnreaped(scan, name, &h, packed, visitor)
 	}
 	if h.count < 0 {
 		return s.checkCounts(name, &h, 0, 0)

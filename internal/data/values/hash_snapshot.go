@@ -10,6 +10,21 @@ import (
 
 var errScanEnded = errors.New("the scan has ended")
 
+// scannerOf leaves the error of any scan in failure.
+func scannerOf(scan records.ScanFunc, failure *error) scanner {
+	return func(keys records.Span, visit func(key, value []byte) bool) {
+		err := scan(keys, func(key, value []byte) error {
+			if !visit(key, value) {
+				return errScanEnded
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errScanEnded) {
+			*failure = err
+		}
+	}
+}
+
 // walkExpiringHash is walkKey for a hash that has fieldExpiries.
 func (s *Snapshot) walkExpiringHash(scan records.ScanFunc, name []byte, h header, packed []byte, visitor Visitor) error {
 	if h.spread() {
@@ -28,17 +43,7 @@ func (s *Snapshot) walkExpiringHash(scan records.ScanFunc, name []byte, h header
 
 func (s *Snapshot) walkSpreadHash(scanFields, scanExpiries records.ScanFunc, name []byte, h header, visitor Visitor) error {
 	var failure error
-	scan := func(keys records.Span, visit func(key, value []byte) bool) {
-		err := scanExpiries(keys, func(key, value []byte) error {
-			if !visit(key, value) {
-				return errScanEnded
-			}
-			return nil
-		})
-		if err != nil && !errors.Is(err, errScanEnded) {
-			failure = err
-		}
-	}
+	scan := scannerOf(scanExpiries, &failure)
 	area := s.State.Area
 	if now := timeOf(&s.State, name); h.isUnsettledAt(now) {
 		h.settleSpread(h.fields.findOverdue(scan, area, now, now+1), &s.State.Settings)

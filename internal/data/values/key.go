@@ -30,6 +30,8 @@ type Key struct {
 	buffer  []byte
 	owned   bool
 	changed bool
+	reaped  bool // see Reap
+	effects Effects
 	// unrecorded says that all of its last change has been saved but its record, which a joint Tx writes as it ends.
 	unrecorded bool
 	keyCharges
@@ -84,7 +86,7 @@ func (k *Key) touch() {
 	if report := k.tx.partition.KeyChanged; report != nil && !k.exists() {
 		report(k.name())
 	}
-	k.changed = true
+	k.changed, k.effects = true, k.effects|Changed
 	k.advanceVersion()
 }
 

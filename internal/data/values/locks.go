@@ -140,7 +140,9 @@ func (tx *Tx) Reach(unixMilli int64) (ownTime int64) {
 // Terms returns those of the entry being applied, as far as the store knows them.
 func (tx *Tx) Terms() twophase.Terms {
 	state := tx.records.State
-	return twophase.Terms{OwnTime: state.OwnTime, SetBack: state.SetBack, Version: tx.Version(), Settings: state.Settings}
+	terms := twophase.Terms{OwnTime: state.OwnTime, SetBack: state.SetBack, Version: tx.Version(), Settings: state.Settings}
+	terms.Settings.Events = "" // see Partition.Events
+	return terms
 }
 
 // UnderLock runs work on a lock's terms, with access to its keys and no others. The Tx must have no other key open.

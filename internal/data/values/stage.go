@@ -31,6 +31,8 @@ type stager struct {
 	// held keeps elements, with stored values, while they may still fit in one record.
 	held elementBuffer
 	list listWriter
+	// outboxEnd is the offset that the outbox has reached.
+	outboxEnd uint64
 
 	key, packed, record []byte
 	score               [records.ScoreBytes]byte
@@ -41,6 +43,7 @@ func (s *stager) Begin(partition PartitionInfo) error {
 	s.state.VersionBase, s.state.Metadata = partition.VersionBase, bytes.Clone(partition.Metadata)
 	s.state.Settings, s.state.SetBack, s.state.Blocks = partition.Settings, partition.SetBack, partition.Blocks
 	s.state.Scripts = bytes.Clone(partition.Scripts)
+	s.state.Feeds, s.outboxEnd = partition.Feeds, partition.Feeds.Head
 	return nil
 }
 

@@ -145,8 +145,10 @@ func (s *Store) Stats() Stats { return Stats{s.Store.Stats(), s.counters} }
 // Partition is one partition's keys. The pointer stays valid across Install and Drop.
 type Partition struct {
 	*records.Partition
-	store *Store
-	sweep sweep
+	store     *Store
+	sweep     sweep
+	events    unpackedEvents
+	reapBound reapBound
 	// KeyChanged, if set, is told of each key when it is created and when it is saved, even if that is taken back later.
 	KeyChanged func(name []byte)
 	// warmings counts the chores from warming that have not ended.

@@ -52,6 +52,7 @@ type sweepQueue struct {
 func (tx *Tx) noteExpiry(moment int64, first bool) {
 	sweep := &tx.partition.sweep
 	tx.records.NextExpiry, sweep.earliestSet = earlier(tx.records.NextExpiry, moment), earlier(sweep.earliestSet, moment)
+	tx.partition.reapBound.from = min(tx.partition.reapBound.from, moment)
 	if first {
 		sweep.noteWork()
 	}
@@ -177,7 +178,7 @@ func (p *Partition) finishSweepStep(names [][]byte, next int64, nextKey []byte) 
 	if sweep.resumeAt = nil; putOff && len(names) == sweepKeys {
 		sweep.resumeAt = nextKey
 	}
-	isFree := func(name []byte) bool { return p.Blocks().LockOn(name) == nil } // or the next step would find the same keys
+	isFree := func(name []byte) bool { return !p.isKeptFromSweep(name) } // or the next step would find the same keys
 	hasMore := sweep.leftFields || len(names) == sweepKeys && slices.ContainsFunc(names, isFree)
 	sweep.running, sweep.behind, sweep.hashes = false, hasMore && p.hasExpiredKeys(), nil
 	sweep.debt = max(sweep.debt-len(names), 0)
@@ -199,7 +200,7 @@ func (p *Partition) deleteExpired(names [][]byte, next int64) (putOff bool) {
 	tx := p.write()
 	tx.leavesUnsettled = true // settling may wait for the disk
 	for _, name := range names {
-		if _, known := p.peekKey(name); !known || p.Blocks().LockOn(name) != nil {
+		if _, known := p.peekKey(name); !known || p.isKeptFromSweep(name) {
 			next = p.State().NextExpiry
 			continue
 		}
@@ -220,6 +221,10 @@ func (p *Partition) deleteExpired(names [][]byte, next int64) (putOff bool) {
 	tx.records.NextExpiry = earlier(next, p.sweep.earliestSet)
 	tx.End()
 	return putOff
+}
+
+func (p *Partition) isKeptFromSweep(name []byte) bool {
+	return p.Blocks().LockOn(name) != nil || p.Events() != nil && p.awaitsReaping(name, p.State().OwnTime)
 }
 
 func (k *Key) hasUnsavedSettling() bool {

@@ -36,8 +36,10 @@ type Tx struct {
 	keys            []*Key          // those beyond its length are kept for reuse
 	byName          map[string]*Key // the keys after the first searchedKeys
 	// Messages are those that the call has published. A rollback drops them.
-	Messages []command.Message
-	dropped  []idtable.Request // see DropReply
+	Messages      []command.Message
+	notifications int               // among those
+	outbox        []byte            // its end, which has no record yet
+	dropped       []idtable.Request // see DropReply
 
 	// keyBuffer and valueBuffer hold one record while it is being put together.
 	keyBuffer, valueBuffer []byte
@@ -166,6 +168,7 @@ func (tx *Tx) End() {
 	tx.records.RunOn(nil)
 	if wrote {
 		tx.isJoint = false
+		tx.writeOutbox()
 		tx.saveKeysForGood()
 		tx.writePutOffRecord(true)
 	}
@@ -194,7 +197,7 @@ func (tx *Tx) Abandon() {
 // It costs what the changes did, and evicts nothing.
 func (tx *Tx) RollBack() {
 	tx.MustBeAlone()
-	tx.Messages, tx.dropped = nil, nil
+	tx.Messages, tx.notifications, tx.dropped, tx.outbox = nil, 0, nil, tx.outbox[:0]
 	position := tx.records.Applied
 	tx.releaseKeys()
 	tx.records.RollBack()
@@ -213,9 +216,10 @@ func (tx *Tx) DeleteAll() {
 	}
 }
 
-// Reset is DeleteAll that also forgets every request ID, lock and commit record. It replaces the table that RequestIDs returns.
+// Reset is DeleteAll that also forgets the outbox, and every request ID, lock and commit record. It replaces the table that RequestIDs returns.
 func (tx *Tx) Reset() {
 	tx.records.Blocks = nil
+	tx.EmptyOutbox()
 	tx.records.ReplaceHome()
 	tx.reopenKeys()
 }
@@ -236,6 +240,7 @@ func (tx *Tx) mustBeWritable() {
 }
 
 func (tx *Tx) saveKeys() {
+	tx.writeOutbox()
 	for _, k := range tx.keys {
 		tx.Step(1)
 		k.save(false)
@@ -301,7 +306,7 @@ func (tx *Tx) releaseKeys() {
 }
 
 func (tx *Tx) retire() {
-	tx.Messages, tx.dropped = nil, nil
+	tx.Messages, tx.notifications, tx.dropped, tx.outbox = nil, 0, nil, tx.outbox[:0]
 	s := tx.partition.store
 	if p := tx.partition; p.sharedIsStale {
 		p.sharedIsStale = false

@@ -43,7 +43,11 @@ func (x *execution) apply() error {
 		tx.RunOn(x.coroutine)
 		return x.applyBatch(p, tx, c.Payload, x.reply)
 	case call.Settings:
-		return x.applySettings(p, tx, c, x.entry.Time)
+		err := x.applySettings(p, tx, c, x.entry.Time)
+		x.takeUpEvents()
+		return err
+	case call.Delivery:
+		return x.applyDelivery()
 	case call.Grant:
 		return x.applyGrant()
 	case call.Recount:

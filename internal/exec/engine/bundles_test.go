@@ -151,7 +151,9 @@ func (m *streakMaker) nextOrGrant() []byte {
 	return m.next()
 }
 
-func TestNoOutcomeDependsOnWhereBundlesAreCut(t *testing.T) {
+func TestNoOutcomeDependsOnWhereBundlesAreCut(t *testing.T) { compareCuts(t, "") }
+
+func compareCuts(t *testing.T, events clustermap.PackedEvents) {
 	alone := newNode(t, engine.Options{})
 	cutters := []*node{
 		newNode(t, engine.Options{}),
@@ -159,7 +161,9 @@ func TestNoOutcomeDependsOnWhereBundlesAreCut(t *testing.T) {
 		newNode(t, engine.Options{Store: records.Options{Memory: 256 << 10}, Packing: values.Packing{Elements: 16}}),
 	}
 	for _, n := range append(cutters, alone) {
-		n.changeSettings(func(s *clustermap.Settings) { s.StoredReplyBytes, s.SortedSetBytes, s.CallBytes = 600, 3000, 24<<10 })
+		n.changeSettings(func(s *clustermap.Settings) {
+			s.StoredReplyBytes, s.SortedSetBytes, s.CallBytes, s.Events = 600, 3000, 24<<10, events
+		})
 	}
 	m := streakMaker{generator: newGenerator(*seedFlag, 120, func(spec *command.Spec) bool { return spec.Is(command.Write | command.Read) }), node: alone}
 	var bundled uint64

@@ -39,6 +39,7 @@ type execution struct {
 	lifetimes  []lifetime
 	departures departures
 	scriptHost scriptHost
+	eventBuffers
 }
 
 // A task is the call that an execution runs, and what has become of it.
@@ -56,6 +57,8 @@ type task struct {
 	isProvisional, scriptHasPopped bool
 	// rehearsing is the entry's call, while that of a lock stands in for it.
 	rehearsing *call.Call
+	// finishing is the lock that a Finish ends.
+	finishing *twophase.Lock
 	// failedAt is the command at which a block has failed, or twophase.AtGuard.
 	failedAt int
 	voteSpan twophase.Span

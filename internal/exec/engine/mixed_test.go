@@ -30,18 +30,21 @@ func TestMixedFeaturesFollowTheModel(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*mixedSeeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			m := newMixture(t, seed)
-			for range 400 {
-				if m.runBlock(m.drawBlock()); m.percent(2) {
-					m.cluster.failOver()
-				}
-			}
-			m.cluster.failOver()
-			m.settle(nil, resp.Value{}, m.keys)
-			if t.Logf("%d blocks were refused, and %d depended on their instant", m.refused, m.timed); m.refused > 200 {
-				t.Error("most blocks were refused")
-			}
+			newMixture(t, seed).play()
 		})
+	}
+}
+
+func (m *mixture) play() {
+	for range 400 {
+		if m.runBlock(m.drawBlock()); m.percent(2) {
+			m.cluster.failOver()
+		}
+	}
+	m.cluster.failOver()
+	m.settle(nil, resp.Value{}, m.keys)
+	if m.t.Logf("%d blocks were refused, and %d depended on their instant", m.refused, m.timed); m.refused > 200 {
+		m.t.Error("most blocks were refused")
 	}
 }
 

@@ -80,6 +80,7 @@ func (x *execution) dropExpiredSince(earlier *twophase.Lock) {
 	}
 	for name := range x.call.Keys() {
 		if !earlier.Covers(name) {
+			x.reap(x.tx.Key(name), name)
 			x.tx.DropIfExpired(name)
 		}
 	}

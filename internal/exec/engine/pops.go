@@ -86,7 +86,7 @@ func (x *execution) isRevocable() bool {
 	if c := x.call; hasData && !c.IsBlock && x.scope.Level() >= clustermap.Level6 { // ZPOPMIN answers an empty array, not a null
 		hasData = !bytes.Equal(reply, c.Commands[0].ReplyIfAbsent())
 	}
-	return hasData && len(reply) <= twophase.MaxVoteBytes && !x.tx.HasStrayed() && len(x.tx.Messages) == 0
+	return hasData && len(reply) <= twophase.MaxVoteBytes && !x.tx.HasStrayed() && !x.tx.HasPublished()
 }
 
 // rehearse leaves the reply that a pop will have after those under it, and returns the work of its own run. It must be rolled back.

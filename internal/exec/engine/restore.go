@@ -9,6 +9,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/feed"
 )
 
 // A restore fills partitions through their logs, so its data is replicated, moved
@@ -104,7 +105,7 @@ func (e *Engine) admitBatch(p *values.Partition, c *call.Call, reply *call.Reply
 	return false
 }
 
-func (e *Engine) applyBatch(p *values.Partition, tx *values.Tx, payload []byte, reply *call.Reply) error {
+func (x *execution) applyBatch(p *values.Partition, tx *values.Tx, payload []byte, reply *call.Reply) error {
 	batch := transfer.OpenBatch(payload)
 	next := nextPlace(tx.Metadata(), batch.Attempt)
 	if !batch.IsDue(next) {
@@ -115,7 +116,10 @@ func (e *Engine) applyBatch(p *values.Partition, tx *values.Tx, payload []byte, 
 	}
 	if justEmptied := next.Number == 1 && p.KeyCount() == 0; batch.IsFirst() && !justEmptied {
 		clearForRestore(p, tx)
-		e.ageRequestIDs(p, tx, tx.Time())
+		x.ageRequestIDs(p, tx, tx.Time())
+		if events := p.Events(); events != nil {
+			x.addGap(events, feed.Restored)
+		}
 	}
 	err := batch.Fill(tx)
 	tx.SetMetadata(restoreMark(tx.Version(), batch.Next()))

@@ -199,7 +199,8 @@ func (x *execution) applyStep() (err error) {
 	case twophase.Prepare:
 		answer.Outcome, err = x.prepareShare()
 	case twophase.Finish:
-		if lock := x.partition.Blocks().LockOf(s); lock == nil && s.IsOpen {
+		x.finishing = x.partition.Blocks().LockOf(s)
+		if lock := x.finishing; lock == nil && s.IsOpen {
 			err = x.repeatOpenShare()
 		} else if lock != nil && lock.IsOpen {
 			answer.Outcome, err = x.finishOpenShare(lock)

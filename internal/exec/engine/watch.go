@@ -106,7 +106,11 @@ func (x *execution) runWrite(cmd *command.Command) {
 	if cmd.Spec.Is(command.PerPartition) {
 		x.noteFlush()
 	}
-	x.runner.Run(&x.scope, cmd, &x.out)
+	if events := x.partition.Events(); events != nil && events.TellsAny() && x.logged && x.call.Writes {
+		x.runTelling(cmd, events)
+	} else {
+		x.runner.Run(&x.scope, cmd, &x.out)
+	}
 	for i, before := range x.lifetimes {
 		key := first
 		if i > 0 {

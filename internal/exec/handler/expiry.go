@@ -69,7 +69,9 @@ func (c *run) moment(i int, unit timeUnit, least int64) int64 {
 func (c *run) expireAt(key *values.Key, moment int64) {
 	if moment <= c.Now {
 		key.Delete()
+		key.Note(values.ExpiredAtOnce)
 	} else {
+		key.Note(values.GivenExpiry)
 		key.SetExpiresAt(moment)
 	}
 }
@@ -127,14 +129,15 @@ func expire(c *run, unit timeUnit) {
 
 func persist(c *run) {
 	if key, ok := c.key(1, anyType); ok {
-		c.boolean(clearExpiry(key))
+		c.boolean(persistKey(key))
 	}
 }
 
-func clearExpiry(key *values.Key) (had bool) {
+func persistKey(key *values.Key) (had bool) {
 	had = key.ExpiresAt() != 0
 	if had {
 		key.SetExpiresAt(0)
+		key.Note(values.Persisted)
 	}
 	return had
 }

@@ -199,7 +199,9 @@ func (c *run) entry(s *stream.Stream, e stream.Entry) {
 	c.Array(2)
 	c.streamID(e.ID)
 	if c.hasRoom(e.Size()) {
+		start := len(c.Body)
 		c.Body = s.AppendBody(c.Body, e)
+		c.unpackRecord(start)
 	}
 }
 

@@ -62,7 +62,7 @@ func getExpire(c *run) {
 	case expiry.moment != 0:
 		c.expireAt(key, expiry.moment)
 	case options.persist:
-		clearExpiry(key)
+		persistKey(key)
 	}
 }
 
@@ -92,7 +92,7 @@ func (c *run) putString(key *values.Key, value []byte, expiry newExpiry) {
 	if expiry.moment != 0 {
 		c.expireAt(key, expiry.moment)
 	} else if !expiry.keep {
-		clearExpiry(key)
+		key.SetExpiresAt(0)
 	}
 }
 

@@ -84,6 +84,8 @@ func ReadExport(source io.Reader, visitor Visitor) error {
 
 type requestReader struct{ Visitor }
 
+func (requestReader) Outbox([]byte) error { return wire.ErrMalformed }
+
 func (r requestReader) RequestIDs(key, value []byte) error {
 	if len(key) > 0 && key[0] == keyRequests {
 		return eachRecord(value, r.Request)

@@ -55,18 +55,6 @@ func (c Commands) SlowLog(args [][]byte) Work {
 	return func(ctx context.Context) ([]byte, error) { return slowlog.Answer(ctx, c.ask, user, words) }
 }
 
-// Config answers a CONFIG GET or SET that the session has left.
-func (c Commands) Config(args [][]byte) Work {
-	sets, words := command.IsWord(args[1], "set"), session.Words(args[2:])
-	return func(ctx context.Context) ([]byte, error) {
-		if sets {
-			return resp.AppendOK(nil), slowlog.Configure(ctx, c.ask, words)
-		}
-		report, err := c.ask(ctx, survey.Question{})
-		return session.AppendSettings(nil, words, slowlog.Parameters(report.Settings)), err
-	}
-}
-
 // Survey answers "TALLOW SURVEY question", by which a gateway asks all nodes through one.
 func (c Commands) Survey(encoded []byte) Work {
 	var question survey.Question

@@ -55,7 +55,7 @@ func change(settings *survey.Settings, name, text string) error {
 	failed := "ERR CONFIG SET failed (possibly related to argument " + command.Quote([]byte(name)) + ") - "
 	switch {
 	case !known:
-		return command.Error(failed + "only the slow log's settings can be set; the others are command-line flags")
+		return command.Error(failed + "only notify-keyspace-events and the slow log's settings can be set; the others are command-line flags")
 	case err != nil:
 		return command.Error(failed + "argument couldn't be parsed into an integer")
 	case value < p.least || value > p.most:

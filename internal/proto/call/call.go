@@ -35,6 +35,8 @@ const (
 	Recount
 	// Agreement ends clustermap.Settings.HashesInDoubt. It needs clustermap.Level5.
 	Agreement
+	// Delivery trims the outbox of the feeds. It needs clustermap.Level6.
+	Delivery
 )
 
 // A payload's first byte gives its kind. Any other value is a command's version.
@@ -45,6 +47,7 @@ const (
 	grantTag     = 0x83
 	recountTag   = 0x84
 	agreementTag = 0x85
+	deliveryTag  = 0x8f
 )
 
 // KindOf returns the kind of a payload.
@@ -65,6 +68,8 @@ func KindOf(payload []byte) Kind {
 		return Recount
 	case agreementTag:
 		return Agreement
+	case deliveryTag:
+		return Delivery
 	}
 	return Command
 }
@@ -85,6 +90,15 @@ func RecountPayload(name []byte) []byte { return append([]byte{recountTag}, name
 
 // AgreementPayload returns the payload of an Agreement.
 func AgreementPayload() []byte { return []byte{agreementTag} }
+
+// DeliveryPayload returns the payload of a Delivery of all that precedes an offset.
+func DeliveryPayload(offset uint64) []byte { return wire.AppendUint([]byte{deliveryTag}, offset) }
+
+// DeliveredOffset returns what DeliveryPayload was given.
+func DeliveredOffset(payload []byte) (uint64, error) {
+	in := wire.NewReader(payload[1:])
+	return in.Uint(), in.Err()
+}
 
 // Call is one payload on its way through a node. It is decoded once, however often it is looked at.
 type Call struct {

@@ -42,7 +42,7 @@ type Feed struct {
 const (
 	MostFeeds                      = 16
 	mostPatterns, mostPatternBytes = 8, 128
-	mostShards                     = 64
+	MostShards                     = 64
 	leastShardBytes                = 1 << 20
 )
 
@@ -58,8 +58,8 @@ func (f *Feed) Check() error {
 		return errors.New("a feed's name has 1 to 64 letters, digits, dashes and underscores")
 	case len(f.Patterns) == 0 || len(f.Patterns) > mostPatterns || slices.ContainsFunc(f.Patterns, isBad):
 		return fmt.Errorf("a feed has 1 to %d patterns, each of 1 to %d bytes of UTF-8", mostPatterns, mostPatternBytes)
-	case f.Shards < 1 || f.Shards > mostShards:
-		return fmt.Errorf("a feed has 1 to %d shards", mostShards)
+	case f.Shards < 1 || f.Shards > MostShards:
+		return fmt.Errorf("a feed has 1 to %d shards", MostShards)
 	case f.MaxBytes/int64(f.Shards) < leastShardBytes:
 		return errors.New("a feed's --max-bytes must be 1MiB or more for each shard")
 	}
@@ -92,6 +92,9 @@ func (e *Events) find(is func(Feed) bool) *Feed {
 	}
 	return nil
 }
+
+// TellsAny reports whether anything is on.
+func (e *Events) TellsAny() bool { return len(e.Feeds) > 0 || e.Notify != 0 }
 
 // TellsExpiries reports whether the expiry of any key is told.
 func (e *Events) TellsExpiries() bool { return len(e.Feeds) > 0 || e.Notify.Tells(NotifyExpired) }

@@ -42,6 +42,12 @@ func StepHeaderOf(payload []byte) []byte {
 	return in.Bytes()
 }
 
+// RequestIDOf returns that of a payload, or nil.
+func RequestIDOf(payload []byte) []byte {
+	_, requestID, _, _ := decodeHeader(payload, new(wire.Reader))
+	return requestID
+}
+
 // DecodeStep is Decode for a step as a client has sent it. It checks all that Parse and Block.Add would have.
 func (c *Call) DecodeStep(payload []byte, slot clustermap.Slot) error {
 	err := c.decode(payload, MaxStepArguments)
@@ -54,7 +60,7 @@ func (c *Call) DecodeStep(payload []byte, slot clustermap.Slot) error {
 	for i := range c.Commands {
 		cmd := &c.Commands[i]
 		hidesGrowth := cmd.Spec.Is(MayGrow) && !c.MayGrow
-		if hidesGrowth || !cmd.HasKey && cmd.isWrapped() || cmd.Spec.Is(PerPartition) || cmd.Spec == FillKey {
+		if hidesGrowth || !cmd.HasKey && cmd.isWrapped() || cmd.Spec.Is(PerPartition) || cmd.Spec.IsOwn() {
 			return ErrBadStep
 		}
 		if err := cmd.check(); err != nil {

@@ -49,7 +49,7 @@ var families = []struct {
 	{&hyperLogLogFamily, 512, 543},
 	{&geoFamily, 544, 575},
 	{&crossSlotFamily, 576, 607},
-	{&databaseFamily, 608, 639},
+	{&databaseFamily, 608, 623}, // the rest are in own.go
 }
 
 // maxNameBytes is longer than any command's name.
@@ -121,6 +121,8 @@ func indexByOpcode() *[OpcodeLimit]*Spec {
 			index[spec.Opcode] = spec
 		}
 	}
-	index[FillKey.Opcode] = FillKey
+	for _, spec := range ownCommands {
+		index[spec.Opcode] = spec
+	}
 	return &index
 }

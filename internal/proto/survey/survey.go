@@ -25,9 +25,10 @@ type Question struct {
 	// Reset empties the slow log.
 	Reset bool `cbor:"2,keyasint,omitempty"`
 	// Entries is how many of the newest in the slow log to report.
-	Entries int  `cbor:"3,keyasint,omitempty"`
-	Traffic bool `cbor:"4,keyasint,omitempty"`
-	Data    bool `cbor:"5,keyasint,omitempty"`
+	Entries int             `cbor:"3,keyasint,omitempty"`
+	Traffic bool            `cbor:"4,keyasint,omitempty"`
+	Data    bool            `cbor:"5,keyasint,omitempty"`
+	Events  *EventsQuestion `cbor:"16,keyasint,omitempty"`
 }
 
 // A Report is one node's answer, or the sum of several.
@@ -42,6 +43,7 @@ type Report struct {
 	Silent []string `cbor:"6,keyasint,omitempty"`
 	// Gateways come with Traffic, and are not summed.
 	Gateways []Gateway `cbor:"7,keyasint,omitempty"`
+	Events   Events    `cbor:"16,keyasint,omitzero"`
 }
 
 // Data is what a node holds. It counts the keys of the partitions that it serves.
@@ -64,6 +66,7 @@ func Sum(question Question, reports []*Report) (sum Report) {
 			continue
 		}
 		sum.Settings.Merge(report.Settings)
+		sum.Events.Add(report.Events)
 		sum.Entries = append(sum.Entries, report.Entries...)
 		sum.Logged += report.Logged
 		sum.Traffic.Add(report.Traffic, 1)

@@ -44,6 +44,7 @@ type Status struct {
 	Hottest     []KeyStatus  `json:"hottest_keys"`
 	Largest     []KeyStatus  `json:"largest_keys"`
 	HotSlots    []HotStatus  `json:"hot_slots"`
+	Feeds       []FeedStatus `json:"feeds,omitempty"`
 	// Archives are as their commands last told the nodes.
 	Archives []control.ArchiveReport `json:"archives"`
 }
@@ -85,7 +86,9 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return cluster.Status(), nil
+	status := cluster.Status()
+	status.Feeds = c.feeds(ctx, cluster)
+	return status, nil
 }
 
 // levelInForce is the feature level whose commands every node takes. A raise counts once it has reached all that are up.

@@ -43,6 +43,9 @@ func (s *Status) WriteText(out io.Writer, everything bool) error {
 	for _, archive := range s.Archives {
 		fmt.Fprintf(w, "archive:     %s\n", archiveSummary(archive))
 	}
+	for _, feed := range s.Feeds {
+		fmt.Fprintf(w, "feed:        %s\n", feed.Summary())
+	}
 	for _, hot := range s.HotSlots {
 		fmt.Fprintf(w, "hot key:     %s\n", hot.Summary())
 	}

@@ -82,6 +82,8 @@ func (r *baseReader) Element(element values.Element) error {
 	return r.out.Element(element)
 }
 
+func (r *baseReader) Outbox(piece []byte) error { return r.out.Outbox(piece) }
+
 func (r *baseReader) RequestIDs(key, value []byte) error {
 	value, kept, err := r.redactor.Redact(key, value)
 	if err != nil || !kept {

@@ -1,0 +1,123 @@
+package handler
+
+import (
+	"encoding/binary"
+
+	"lanternfall.example/tallow/internal/data/stream"
+	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/feed"
+)
+
+// This file keeps the streams of feeds. Package feed has the rules.
+
+func init() {
+	byOpcode[command.Reap.Opcode] = func(c *run) { c.okay() }
+	byOpcode[command.FeedPut.Opcode] = putInFeed
+	byOpcode[command.FeedDrop.Opcode] = dropFeed
+}
+
+// recordOverhead is about what a stream's pages spend on a record beside its body.
+const recordOverhead = 24
+
+// putInFeed ignores the changes of a feed that has been deleted.
+func putInFeed(c *run) {
+	id, _ := binary.Uvarint(c.args[2])
+	events := c.Partition.Events()
+	if !c.require(events != nil && id <= events.Revision, "TRYAGAIN this partition has yet to hear of the feed") {
+		return
+	}
+	if c.okay(); events.Feed(id) == nil {
+		return
+	}
+	key, inboxes := c.Tx.Key(c.args[1]), feed.UnpackInboxes(c.Tx.Inboxes())
+	inbox := inboxes.Find(string(c.args[1]))
+	if inbox == nil {
+		inboxes = append(inboxes, feed.Inbox{Key: string(c.args[1]), Generation: c.Tx.Generation()})
+		inbox = &inboxes[len(inboxes)-1]
+	} else if inbox.Feed != 0 && inbox.Feed != id { // the name has been used again
+		key.Delete()
+		inbox.Close()
+	}
+	w := feedWriter{Stream: openFeedStream(key), inbox: inbox}
+	if last := (stream.ID{Time: inbox.LastTime, Seq: inbox.Count}); w.Last != last || inbox.Generation != c.Tx.Generation() { // F4
+		inbox.LastTime, inbox.Count = max(last.Time, w.Last.Time), max(last.Seq, w.Last.Seq)
+		w.add(c.readClock(), feed.Reset.Record().Append(nil))
+	}
+	for source, change := range (&feed.Batch{Bytes: c.args[3]}).All() {
+		if c.Tx.Step(1); inbox.Admit(source, change.End) {
+			w.add(change.Time, change.Record)
+		}
+	}
+	w.trim(events.Feed(id).MaxBytes / int64(events.Feed(id).Shards))
+	w.Close()
+	inbox.Feed, inbox.Generation = id, c.Tx.Generation()
+	c.Tx.SetInboxes(inboxes.Pack())
+}
+
+// openFeedStream goes on with a stream that is there, as after a restore, and replaces any other value.
+func openFeedStream(key *values.Key) *stream.Stream {
+	if key.Type() == values.TypeStream {
+		key.SetExpiresAt(0)
+		key.SetFrozen(false)
+		if s := key.OpenStream(); s != nil {
+			return s
+		}
+	}
+	key.Delete()
+	return key.CreateStream()
+}
+
+type feedWriter struct {
+	*stream.Stream
+	inbox *feed.Inbox
+	// endsInGap says that its last record is one, which no reader has seen yet. That stands for any that follow at once.
+	endsInGap bool
+}
+
+func (w *feedWriter) add(time int64, record []byte) {
+	op, _ := feed.Peek(record)
+	if op == feed.Gap && w.endsInGap {
+		return
+	}
+	in := w.inbox
+	w.endsInGap = op == feed.Gap
+	in.LastTime, in.Count, in.Gaps = max(in.LastTime, uint64(time)), in.Count+1, in.Gaps+uint64(oneIf(w.endsInGap))
+	w.Extend(record)
+	w.Add(stream.ID{Time: in.LastTime, Seq: in.Count})
+}
+
+// trim leaves a gap in place of the oldest records (F5).
+func (w *feedWriter) trim(most int64) {
+	excess, count := w.BodyBytes()+int64(w.Len())*recordOverhead-most, 0
+	if excess <= 0 {
+		return
+	}
+	w.Entries(stream.All, func(e stream.Entry) bool {
+		count, excess = count+1, excess-int64(e.Size()+recordOverhead)
+		return excess > -4*recordOverhead // which leaves room for the gap
+	})
+	w.Trim(count - 1)
+	w.ReplaceFirst(feed.Trimmed.Record().Append(nil))
+}
+
+func dropFeed(c *run) {
+	events, inboxes := c.Partition.Events(), feed.UnpackInboxes(c.Tx.Inboxes())
+	if inbox := inboxes.Find(string(c.args[1])); inbox != nil && inbox.Feed != 0 && (events == nil || events.Feed(inbox.Feed) == nil) {
+		c.Tx.Key(c.args[1]).Delete()
+		inbox.Close()
+		c.Tx.SetInboxes(inboxes.Pack())
+	}
+	c.okay()
+}
+
+// unpackRecord replaces an entry's body, which ends the reply, with its fields if it is a feed's record.
+func (c *run) unpackRecord(start int) {
+	if c.Body[start] != feed.RecordTag {
+		return
+	}
+	c.scratch = feed.AppendFields(c.scratch[:0], c.Body[start:])
+	if c.Body = c.Body[:start]; c.hasRoom(len(c.scratch)) {
+		c.Body = append(c.Body, c.scratch...)
+	}
+}

@@ -1,0 +1,13 @@
+// Package feed has the formats by which a change travels from its partition to a reader.
+//
+// A write leaves a [Change] in its partition's outbox, in the same commit and at every replica. The outbox is one
+// long series of bytes, so the offset at which a change ends names it. Each primary sends what is new there to the
+// feeds' streams, in a [Batch], and then logs that it may be forgotten. A stream's partition keeps an [Inbox].
+//
+//	F1  A sender starts at the outbox's head, and leaves nothing out. A stream takes only what is beyond its mark for
+//	    that outbox. So each change arrives once and in order, however many primaries send it.
+//	F2  Whatever drops or undoes changes in a partition leaves a gap in its outbox, which goes to every stream.
+//	F3  Offsets leap ahead where a log may have lost its end, so no mark hides a new change.
+//	F4  A stream that is not as its inbox left it gets a gap before anything else.
+//	F5  Trimming turns the newest record that it removes into a gap, which only a reader that is behind can meet.
+package feed

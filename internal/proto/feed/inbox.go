@@ -1,0 +1,87 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+
+	"lanternfall.example/tallow/internal/base/wire"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
+
+// An Inbox is what a partition remembers of one of its feeds' streams. It is no key, so it outlasts FLUSHALL and a restore.
+type Inbox struct {
+	Key string
+	// Feed is the ID, or 0 once the feed has been deleted. The inbox then stays, so that a new feed of that name starts with a gap.
+	Feed uint64
+	// Generation is the partition's, and LastTime and Count the stream's last ID, when it was last written.
+	Generation      uint32
+	LastTime, Count uint64
+	// Gaps counts those that it has been given.
+	Gaps uint64
+	// marks are in the order of their partitions.
+	marks []mark
+}
+
+// A mark is the last change that a stream has had from a partition.
+type mark struct {
+	Source
+	end uint64
+}
+
+// Admit reports whether a change is new to the stream, and notes it (F1).
+func (in *Inbox) Admit(source Source, end uint64) bool {
+	i, found := slices.BinarySearchFunc(in.marks, source.Partition, func(m mark, id clustermap.PartitionID) int { return cmp.Compare(m.Partition, id) })
+	if !found {
+		in.marks = slices.Insert(in.marks, i, mark{})
+	}
+	last := &in.marks[i]
+	isNew := cmp.Or(cmp.Compare(source.Generation, last.Generation), cmp.Compare(end, last.end)) > 0
+	if isNew {
+		*last = mark{source, end}
+	}
+	return isNew
+}
+
+// Close follows the deletion of the stream.
+func (in *Inbox) Close() { in.Feed, in.Gaps, in.marks = 0, 0, nil }
+
+// Inboxes are those of a partition, oldest first.
+type Inboxes []Inbox
+
+// mostClosed bounds the inboxes that a partition keeps of deleted feeds.
+const mostClosed = 64
+
+// Find returns that of a stream, or nil.
+func (all Inboxes) Find(key string) *Inbox {
+	if i := slices.IndexFunc(all, func(in Inbox) bool { return in.Key == key }); i >= 0 {
+		return &all[i]
+	}
+	return nil
+}
+
+// Pack encodes them.
+func (all Inboxes) Pack() (packed []byte) {
+	for i, in := range all {
+		if in.Feed == 0 && len(all)-i > mostClosed {
+			continue
+		}
+		packed = wire.AppendUint(wire.AppendBytes(packed, in.Key), in.Feed, uint64(in.Generation), in.LastTime, in.Count, in.Gaps, uint64(len(in.marks)))
+		for _, m := range in.marks {
+			packed = wire.AppendUint(packed, uint64(m.Partition), uint64(m.Generation), m.end)
+		}
+	}
+	return packed
+}
+
+// UnpackInboxes reads what Pack wrote.
+func UnpackInboxes(packed []byte) (all Inboxes) {
+	for r := wire.NewReader(packed); r.Len() > 0; {
+		in := Inbox{Key: string(r.Bytes()), Feed: r.Uint(), Generation: uint32(r.Uint()), LastTime: r.Uint(), Count: r.Uint(), Gaps: r.Uint()}
+		in.marks = make([]mark, r.Count())
+		for i := range in.marks {
+			in.marks[i] = mark{Source{clustermap.PartitionID(r.Uint()), uint32(r.Uint())}, r.Uint()}
+		}
+		all = append(all, in)
+	}
+	return all
+}
