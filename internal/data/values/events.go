@@ -39,6 +39,7 @@ const (
 	Persisted
 	// ExpiredAtOnce is for an expiry that had passed when it was given.
 	ExpiredAtOnce
+	CopiedTo
 )
 
 // Note adds to the key's effects.

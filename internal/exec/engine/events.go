@@ -101,7 +101,7 @@ func genericEvent(cmd *command.Command, key int, effects values.Effects, exists 
 		return "expire"
 	case effects&values.Persisted != 0:
 		return "persist"
-	case cmd.Spec.Name == "copy":
+	case effects&values.CopiedTo != 0:
 		return "copy_to"
 	}
 	return ""

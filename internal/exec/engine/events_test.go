@@ -146,28 +146,28 @@ func TestEveryWriteThatChangesAVersionLeavesOneRecord(t *testing.T) {
 func TestRecordsShowWhatCommitted(t *testing.T) {
 	t.Parallel()
 	n := newNode(t, engine.Options{})
-	n.setEvents(feedOf("{t}*"))
+	n.setEvents(feedOf("{q}*"))
 	id := fmt.Sprint(n.now, "-a")
 	for range 2 {
-		n.do("ONCE " + id + " ZINCRBY {t}board 2.5 ann")
+		n.do("ONCE " + id + " ZINCRBY {q}board 2.5 ann")
 	}
 	n.do("SET other 1")
-	n.do("MSET {t}a 1 {t}b 2")
-	n.do("SET {t}a 2 NX")
-	n.do("INCR {t}a; STRICT INCR {t}board")
-	n.call("EVAL", "redis.call('incr', KEYS[1]); return redis.call('del', KEYS[1], KEYS[2])", "2", "{t}a", "{t}none")
-	n.call("RPUSH", "{t}list", "\"é\xff\n", "b")
-	n.call("SET", "{t}long", strings.Repeat("x", feed.MaxFieldBytes))
-	n.expectRecords(`zincrby ["{t}board","2.5","ann"] "2.5" `+id, `mset ["{t}a","1"] "OK"`, `mset ["{t}b","2"] "OK"`, `incr ["{t}a"] 2`, `del ["{t}a"] 1`,
-		`rpush ["{t}list","\"é\udcff\u000a","b"] 2`, `set  "OK"`)
+	n.do("MSET {q}a 1 {q}b 2")
+	n.do("SET {q}a 2 NX")
+	n.do("INCR {q}a; STRICT INCR {q}board")
+	n.call("EVAL", "redis.call('incr', KEYS[1]); return redis.call('del', KEYS[1], KEYS[2])", "2", "{q}a", "{q}none")
+	n.call("RPUSH", "{q}list", "\"é\xff\n", "b")
+	n.call("SET", "{q}long", strings.Repeat("x", feed.MaxFieldBytes))
+	n.expectRecords(`zincrby ["{q}board","2.5","ann"] "2.5" `+id, `mset ["{q}a","1"] "OK"`, `mset ["{q}b","2"] "OK"`, `incr ["{q}a"] 2`, `del ["{q}a"] 1`,
+		`rpush ["{q}list","\"é\udcff\u000a","b"] 2`, `set  "OK"`)
 
 	withdrawn, delivered := n.newPopName(), n.newPopName()
-	n.take(withdrawn, "RPOP {t}list")
+	n.take(withdrawn, "RPOP {q}list")
 	n.conclude(withdrawn, false)
-	n.take(delivered, "ONCE "+id+" RPOP {t}list")
+	n.take(delivered, "ONCE "+string(delivered)+" RPOP {q}list")
 	n.expectRecords()
 	n.conclude(delivered, true)
-	n.expectRecords(`rpop ["{t}list"] "b" ` + id)
+	n.expectRecords(`rpop ["{q}list"] "b" ` + string(delivered))
 }
 
 func TestNotificationsLeaveAPopProvisional(t *testing.T) {
@@ -216,7 +216,7 @@ func TestExpiryIsToldOnceWhateverEachReplicaHasSwept(t *testing.T) {
 		}
 	}
 	filled.now = primary.now
-	filled.expectRecords(`expired ["s:overwritten"] "w"`, `set ["s:overwritten","x"] "OK"`, `expired ["s:text"] "v"`, `expired ["s:set"] null`, `expired ["s:hash"] null`)
+	filled.expectRecords(`expired ["s:overwritten"] "w"`, `set ["s:overwritten","x"] "OK"`, `expired ["s:hash"] null`, `expired ["s:text"] "v"`, `expired ["s:set"] null`)
 }
 
 // streamed describes the feed's stream from some ID on.

@@ -24,8 +24,8 @@ func (e *Engine) Prepare(id clustermap.PartitionID, c *call.Call, ready func()) 
 	}
 	var writes bool
 	switch {
-	case c.Kind == call.Restore && !transfer.IsProbe(c.Payload):
-		writes = true
+	case c.Kind == call.Restore:
+		writes = !transfer.IsProbe(c.Payload)
 	case c.Kind != call.Command:
 		return true // it needs no data
 	case c.DecodeShort() == nil:
@@ -57,10 +57,13 @@ func (e *Engine) Prepare(id clustermap.PartitionID, c *call.Call, ready func()) 
 		return c.Loads == nil
 	}
 	c.Crowded = false
-	if c.Kind == call.Restore {
-		e.loadForBatch(e.store.Partition(id), c, ready)
-	} else {
-		e.loadForCommands(e.store.Partition(id), c, ready)
+	switch p := e.store.Partition(id); {
+	case c.Kind != call.Restore:
+		e.loadForCommands(p, c, ready)
+	case writes:
+		e.loadForBatch(p, c, ready)
+	default:
+		e.loadForProbe(p, c, ready)
 	}
 	return c.Loads == nil
 }

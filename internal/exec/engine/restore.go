@@ -57,8 +57,22 @@ func parseRestoreMark(metadata []byte) (version uint64, next transfer.Place, ok 
 	return number(metadata[1:]), transfer.Place{Attempt: number(metadata[9:]), Number: number(metadata[17:])}, true
 }
 
+// loadForProbe loads the headers of the feeds' streams.
+func (e *Engine) loadForProbe(p *values.Partition, c *call.Call, ready func()) {
+	for _, inbox := range feed.UnpackInboxes(p.Feeds().Inboxes) {
+		e.load(p, c, []byte(inbox.Key), headerOnly, ready)
+	}
+}
+
+// answerProbe does not count those streams, which come back at once after FLUSHALL.
 func (e *Engine) answerProbe(p *values.Partition, reply *call.Reply) {
-	reply.Body = wire.AppendUint(reply.Body, uint64(p.KeyCount()), nextPlace(p.State().Metadata, e.restore.Attempt).Number)
+	keys := p.KeyCount()
+	for _, inbox := range feed.UnpackInboxes(p.Feeds().Inboxes) {
+		if key, _ := p.Summarize([]byte(inbox.Key)); inbox.Feed != 0 && key.Type == values.TypeStream {
+			keys--
+		}
+	}
+	reply.Body = wire.AppendUint(reply.Body, uint64(keys), nextPlace(p.State().Metadata, e.restore.Attempt).Number)
 }
 
 // nextPlace returns that of the attempt's next batch.

@@ -3,6 +3,7 @@ package handler
 import (
 	"bytes"
 
+	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -86,6 +87,7 @@ func copyKey(c *run) {
 	}
 	if copies {
 		source.CopyTo(destination)
+		destination.Note(values.CopiedTo)
 	}
 	c.boolean(copies)
 }

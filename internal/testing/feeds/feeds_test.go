@@ -76,7 +76,7 @@ type game struct {
 	records map[string]int
 }
 
-const transfer = "redis.call('incrby', KEYS[1], -ARGV[1]); return redis.call('incrby', KEYS[2], ARGV[1])"
+const grantLessFee = "redis.call('incrby', KEYS[1], ARGV[1]); return redis.call('incrby', KEYS[1], -1)"
 
 func (g *game) play(ctx context.Context, writer int) {
 	random := rand.New(rand.NewPCG(uint64(writer), 0))
@@ -96,7 +96,7 @@ func (g *game) play(ctx context.Context, writer int) {
 		case 1:
 			records, send = 2, func() (client.Reply, error) { return once.Multi(background, earn, score) }
 		case 2:
-			records, send = 2, func() (client.Reply, error) { return once.Do(background, "EVAL", transfer, 2, payer, payee, amount) }
+			records, send = 2, func() (client.Reply, error) { return once.Do(background, "EVAL", grantLessFee, 1, payee, amount) }
 		case 3:
 			records, send = 0, func() (client.Reply, error) {
 				return once.Multi(background, pay, append(client.Command{"IFVERSION", 1}, earn...))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -56,18 +57,18 @@ type plain struct {
 	replies *resp.Reader
 }
 
-func newPlain(t *testing.T, socket net.Conn) *plain {
-	t.Cleanup(func() { _ = socket.Close() })
-	return &plain{socket, t, resp.NewReader(socket)}
-}
-
 func connect(t *testing.T, address string) *plain {
 	t.Helper()
-	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+	network := "tcp"
+	if filepath.IsAbs(address) {
+		network = "unix"
+	}
+	socket, err := new(net.Dialer).DialContext(t.Context(), network, address)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return newPlain(t, socket)
+	t.Cleanup(func() { _ = socket.Close() })
+	return &plain{socket, t, resp.NewReader(socket)}
 }
 
 func (p *plain) read() resp.Value {

@@ -24,25 +24,27 @@ var genericScenes = []string{
 	"MULTI; SET {k}a 1; EXPIRE {k}a 100; DEL {k}a; EXEC; SET {k}a 1; EVAL return(redis.call('del',KEYS[1])) 1 {k}a",
 }
 
-// hear returns what each channel has carried during a scene. Only messages on one channel keep their order.
-func hear(writer, listener *plain, scene string) map[string][]string {
+// hear returns what each channel has carried during a scene, since only messages on one channel keep their order.
+// A pop is told of after its reply, so it waits for some number of messages.
+func hear(writer, listener *plain, scene string, least int) (heard map[string][]string, count int) {
 	for line := range strings.SplitSeq(scene, ";") {
 		writer.do(line)
 	}
 	writer.do("PUBLISH end now")
-	heard := map[string][]string{}
-	for {
+	heard = map[string][]string{}
+	for ended := false; !ended || count < least; {
 		message := listener.read().Elements
-		if channel := message[2].Text(); channel != "end" {
-			heard[channel] = append(heard[channel], message[3].Text())
+		if channel := message[2].Text(); channel == "end" {
+			ended = true
 		} else {
-			return heard
+			heard[channel], count = append(heard[channel], message[3].Text()), count+1
 		}
 	}
+	return heard, count
 }
 
 func TestGenericEventsAreValkeys(t *testing.T) {
-	valkey := newPlain(t, testcluster.Valkey(t))
+	valkey := testcluster.Valkey(t)
 	r := start(t, testcluster.Options{Gateway: true})
 	var writers, listeners []*plain
 	for _, address := range []string{valkey.RemoteAddr().String(), r.Gateway.Addr} {
@@ -52,8 +54,8 @@ func TestGenericEventsAreValkeys(t *testing.T) {
 		listeners[len(listeners)-1].expect("PSUBSCRIBE *", "psubscribe")
 	}
 	for _, scene := range genericScenes {
-		want, got := hear(writers[0], listeners[0], scene), hear(writers[1], listeners[1], scene)
-		if len(want) == 0 || fmt.Sprint(got) != fmt.Sprint(want) {
+		want, count := hear(writers[0], listeners[0], scene, 0)
+		if got, _ := hear(writers[1], listeners[1], scene, count); len(want) == 0 || fmt.Sprint(got) != fmt.Sprint(want) {
 			t.Errorf("%s\n got %v\nwant %v", scene, got, want)
 		}
 	}
@@ -61,7 +63,7 @@ func TestGenericEventsAreValkeys(t *testing.T) {
 	tallow.expect("CONFIG SET notify-keyspace-events KEz", "'z' (sorted set) is not supported")
 	tallow.expect("CONFIG SET notify-keyspace-events K?", "Invalid event class character")
 	tallow.expect("CONFIG SET notify-keyspace-events gx", "+OK")
-	if heard := hear(tallow, listeners[1], genericScenes[0]); len(heard) > 0 {
+	if heard, _ := hear(tallow, listeners[1], genericScenes[0], 0); len(heard) > 0 {
 		t.Errorf("with no kind of channel, the listener heard %v", heard)
 	}
 }

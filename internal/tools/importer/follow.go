@@ -81,7 +81,7 @@ func (f *follower) prepare(ctx context.Context) error {
 	case err != nil:
 		return err
 	case count > 0:
-		return fmt.Errorf("--follow needs an empty Tallow, and this one has keys (%d); if they are of an earlier import, run FLUSHALL there", count)
+		return fmt.Errorf("--follow needs an empty Tallow, and this one has keys (%d); if they are of an earlier import, run FLUSHALL there, and delete any feeds", count)
 	case !f.source.deadlines.exact:
 		return errors.New("--follow needs Valkey, or Redis 7 or later, with PEXPIRETIME")
 	}
