@@ -76,7 +76,7 @@ var serverFamily = family{
 		{0, "command", level0, -1, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
 			"[subcommand [arg ...]]", "O(commands)", "Describes the commands."},
 		{0, "config", level0, -2, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
-			"GET|SET parameter [arg ...]", "O(1), or O(nodes) for the slow log", "Returns the few settings that tools ask for, or sets those of the slow log."},
+			"GET|SET parameter [arg ...]", "O(1), or O(nodes) for those that it can set", "Returns the few settings that tools ask for, or sets those of the slow log and of notifications."},
 		{0, "info", level0, -1, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
 			"[section ...]", "O(1)", "Describes the server."},
 		{231, "memory", clustermap.Level4, -2, Read, secondKey, NoElements, LoadHeader, NoMerge,
