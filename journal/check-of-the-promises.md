@@ -233,3 +233,16 @@ No write was lost or doubled. Three faults were found and not fixed:
 - **A call reads cold members one at a time**, beyond the first 1,024. `SADD` of 12,000 took 1.1 s cold and 0.01 s warm. Stack dumps show other partitions' large writes waiting for the permit to grow meanwhile.
   After a kill of all nodes one partition served nothing for 70 s, while status said healthy. That looked like a lost wake-up, but 24 more such kills showed only these slow replays, of up to 10 s an entry.
   They are the likely cause, also of a last check of large collections that overran its 90 s, but neither case was caught in the act.
+
+## Edges, matches and pops together
+
+Seven runs of the black-box checker, from 1c1e5c19 to 0bcfc35e, had 4,257,599 operations under 430 faults. Two had five copies. Six of them added edges, changes of the home, and some of these loads:
+
+| load | count | outcome |
+| --- | --- | --- |
+| Plain writes whose client leaves unanswered, with a newer write 1.3 s later | 3,198 | None landed on the newer data |
+| Pipelines of plain pops, in commands, scripts and blocks, whose workers wait | 727,467 jobs | None came twice. 42 were lost, all in runs that killed the worker's own node or gateway ([Q2](bugs/Q2.md)). The two runs without kills lost none |
+| Matches on one board, beside reads of scores and profiles | 19,117 | Exact, and no read was stale |
+
+One run failed, since [a waiter was passed](bugs/M12.md) at its own gateway. Workers that do not pipeline, most of which hang up on purpose, lost 41 jobs, which were not traced. 39 of them were in the one run with the checker's proxy for the Go client, as above.
+Three more bugs were found by reading: [a retried pop](bugs/retried-pop-found-nothing.md), [impatient parts](bugs/impatient-parts.md) and [a late `FLUSHALL`](bugs/late-cancel.md).

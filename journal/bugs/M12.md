@@ -13,7 +13,7 @@ The cost is a look at the slot's line for each pop, and up to 5 ms more once the
 | A pop that was in doubt at the failover | It can't be held, since it may have locked the key that the waiter needs. The gateway would first have to ask whether it has run |
 | A pop that is sent just as a round of two minutes ends | The node could keep the round's place until the next comes |
 | A waiter of the other RESP version, a pop across slots, or a Go client's pop | One line for both versions, and the same wait for those pops. The Go client's would hold up other callers' requests |
-| A later round, if it leaves before an earlier one's refusal is read, or its own refusal is read first. Neither has been seen | Each round names the one ahead, and the core refuses it if it has refused that. `TALLOW AFTER` won't do: it would refuse the round for good after any later refusal in its partition |
+| A later round, if it leaves before an earlier one's refusal is read, or its own refusal is read first. A checker has once seen a gateway's longest waiter served last of three, in 542 scenes, after all nodes had been killed and a gateway paused. That was not traced | Each round names the one ahead, and the core refuses it if it has refused that. `TALLOW AFTER` won't do: it would refuse the round for good after any later refusal in its partition |
 
 Found by the review of c65b260.
 
