@@ -12,3 +12,30 @@ Most edges pulled through another, and each level had one pull under way.
 | How several pulls avoid bringing the same changes | The source remembers where each chain of pulls has ended | All from the same cursor: three times the bytes. A stream that the source pushes: a second protocol, whose every message must still prove that it is current |
 | Whom an edge pulls from | The primary, on the link of its updates, and so in their packets | Another edge: a feeder of 2 cores pays 2 packets for each pull of each of its edges, and its stalls are theirs. It remains beyond `--fed-edges` |
 | Which reads a pull covers | All that arrive until its batch leaves the process | Those before it was queued: a read would wait for two batches |
+
+## Updates behind reads
+
+A game server's connection changes between reads and updates 50 times a second, and twice as often in a peak. Each change waited for the command before it. So a connection was full once a read took 10 to 20 ms, however idle the edge was.
+
+| option | verdict |
+| --- | --- |
+| An update's reply names its version | A resend gets the stored reply, which has none. With one, an edge could still not tell its own lost attempt from its client's earlier one |
+| The ring tags each change with its request ID | The same doubt, and half as many bytes again |
+| A logged read of the version in each connection's stream | As many entries again as there are updates |
+| **One stream for all of a copy's updates, with its pulls in it under request IDs** | One entry for each batch, in place of a confirmed read. The driver already keeps a stream's order through failovers |
+
+Each of these has the same hole. If the board is replaced just before the update, no copy ever has the state that the read needs, and the primary has moved on.
+
+| cure | verdict |
+| --- | --- |
+| The mark names the set's generation, and stops the log if that differs | Replicas differ in their generations, so they would not decide alike |
+| The mark carries the reads, for the primary to run if need be | A fifth of all reads would go through the log |
+| **The primary refuses a mark behind any unapplied entry that may replace the set** | It looks at each entry once, and only while marks come |
+
+The first build had the driver treat a mark like any read under an ID, which later writes wait for. Updates then took twice as long as before, and every answer was right.
+
+## What is left
+
+- A plain write has deadlines of its own, and giving one up ends its whole stream. So it still waits for its connection's reads, and the rule of 16 waiting commands remains for it.
+- A script may write any key of its slot, so a slot with steady scripts gets no marks.
+- A read that an update has passed gets `UNKNOWN` if the copy can't reach its mark after all. That takes one entry with more than 4 MiB of changes which does not look it, a failover to a replica whose ring is too short, or a copy that fails its audit.

@@ -44,6 +44,8 @@ type Board struct {
 	set       *zset.SortedSet
 	version   changes.Version // of the last mark applied
 	nameBytes int64
+	// longest is at least the length of each name.
+	longest int
 
 	// backlog has the changes after version, until the board is Exact.
 	backlog      []changes.List
@@ -68,6 +70,12 @@ func (b *Board) Set() *zset.SortedSet {
 		return nil
 	}
 	return b.set
+}
+
+// IsSure reports whether it would answer every SureRead. A page of very long names is left to the primary.
+func (b *Board) IsSure() bool {
+	const longestInPage = 4 << 10
+	return b.phase == Exact && b.longest <= longestInPage
 }
 
 // Bytes returns the memory that the board takes, or will once it is filled.
@@ -142,7 +150,7 @@ func (b *Board) EndFill(number FillNumber, filled Filled) {
 	if b.phase != Filling || number != b.fills {
 		return
 	}
-	b.phase, b.set, b.nameBytes, b.unseen = Replaying, filled.set, filled.nameBytes, filled.versions
+	b.phase, b.set, b.nameBytes, b.longest, b.unseen = Replaying, filled.set, filled.nameBytes, filled.longest, filled.versions
 	if broken.Rule("F8 the versions of pages are not checked") {
 		b.unseen = nil
 	}
@@ -210,7 +218,7 @@ func (b *Board) apply(list changes.List) error {
 func (b *Board) change(member []byte, score float64, removed bool) {
 	if !removed {
 		if _, existed := b.set.Set(member, score); !existed {
-			b.nameBytes += int64(len(member))
+			b.nameBytes, b.longest = b.nameBytes+int64(len(member)), max(b.longest, len(member))
 		}
 	} else if _, existed := b.set.Remove(member); existed {
 		b.nameBytes -= int64(len(member))

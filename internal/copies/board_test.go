@@ -124,9 +124,9 @@ func FuzzPullsOfAnyBytesDoNoHarm(f *testing.F) {
 		for _, pull := range []func() (changes.Pull, error){
 			func() (changes.Pull, error) { return whole, nil }, func() (changes.Pull, error) { return changes.ParsePull(encoded) },
 		} {
-			ticket := follower.Pull(0).Ticket
+			cursor, _ := follower.Pull(0)
 			if pull, err := pull(); err == nil {
-				follower.Receive(ticket, &pull, 0, nil)
+				follower.Receive(cursor.Ticket, &pull, 0, nil)
 				_ = board.Take(&pull)
 				follower.Answer(nil, changes.Cursor{Version: 1})
 			}
@@ -163,14 +163,17 @@ func BenchmarkBoard(b *testing.B) {
 }
 
 func TestLaneStaysDivertedUntilItIsEmpty(t *testing.T) {
-	var lane Lane
-	lane.Enter()
-	lane.Enter()
-	lane.Divert()
-	if lane.Leave(); lane.IsOpen() || !lane.IsDiverted() {
+	var lane Lane[int]
+	first, _ := lane.Enter(SureRead)
+	second, _ := lane.Enter(SureRead)
+	if lane.HandBack(first, 1, Relay) || !lane.IsDiverted(second) || !lane.HandBack(second, 2, Relay) {
 		t.Fatal("the second read may be answered from an older state than the first")
 	}
-	if lane.Leave(); !lane.IsOpen() || lane.IsDiverted() {
+	lane.Drain(func(int, Fate) {})
+	if lane.Leave(); lane.Takes(SureRead) {
+		t.Fatal("a new read may pass the second")
+	}
+	if lane.Leave(); !lane.Takes(SureRead) {
 		t.Fatal("the lane stays diverted for good")
 	}
 }

@@ -22,9 +22,24 @@
 //	F6  A copy's holder answers pulls from a ring of its own, under F1. So copies can form a tree, and by induction all are exact.
 //	F7  A ring knows only versions that the set has had, with no gap since. For any other cursor the copy is filled anew.
 //	F8  A new copy is exact once it has replayed the changes through the version of each of its pages.
+//	F9  An update passes its connection's unanswered reads only behind a mark that covers them, and they see just the state at that mark.
+//	F10 A primary refuses a mark that the copy might not be able to reach, and so the updates behind it (serve/marks.go).
 //
 // A [Follower] decides when to pull and which reads a pull covers (F1, F3, F6). A [Board] holds the members (F2, F5, F8).
 // They are apart so that one thread can pull while another applies.
+//
+// # Marks
+//
+// A game server sends updates and reads on one connection, and each must take effect after the last. Were each to wait for the one
+// before it, a connection would take a round trip for each change between the two. So a copy sends its connections' updates in one
+// ordered stream, and while that is in use its pulls go in the same stream, under request IDs. Those are marks:
+//
+//	a connection   update 1    read    update 2
+//	the stream     update 1    mark    update 2     all in one packet, and in the log in this order
+//
+// The read is answered at the mark's version, which has the first update and not the second. One mark serves the reads of all
+// connections. Its stored reply names that version, so a failover that loses the first reply loses nothing.
+// When anything in the stream fails, the rest is handed back, and each connection's [Lane] relays its own in order.
 //
 // # Filling
 //

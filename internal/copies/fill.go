@@ -29,12 +29,14 @@ type Pager interface {
 type Filled struct {
 	set       *zset.SortedSet
 	nameBytes int64
+	longest   int
 	versions  []changes.Version
 }
 
 type filler struct {
 	pager    Pager
 	loader   *zset.Loader
+	longest  int
 	versions []changes.Version
 	// reached is the place through which all members have been read.
 	reached changes.Bound
@@ -67,7 +69,7 @@ func Fill(state changes.State, pager Pager) (Filled, error) {
 		}
 	}
 	slices.Sort(f.versions)
-	return Filled{f.loader.Finish(), f.loader.NameBytes, slices.Compact(f.versions)}, nil
+	return Filled{f.loader.Finish(), f.loader.NameBytes, f.longest, slices.Compact(f.versions)}, nil
 }
 
 // read takes the pages through some bounds. If one is cut short, it returns the bounds that are still to be reached.
@@ -105,7 +107,7 @@ func (f *filler) load(page changes.Page) error {
 			if err := page.List.Cut(&item); err != nil {
 				return err
 			}
-			batch = append(batch, zset.Increment{Member: item.Member, Amount: item.Score})
+			batch, f.longest = append(batch, zset.Increment{Member: item.Member, Amount: item.Score}), max(f.longest, len(item.Member))
 		}
 		if err := f.loader.Add(batch); err != nil {
 			return err

@@ -30,18 +30,16 @@ type Follower[R any] struct {
 
 	ring  changes.Ring
 	state changes.State
-	// whole is the set at the ring's head, if that is how it came.
+	// kind is that of the last reply that has counted, and whole is the set at the ring's head, if that is how it came.
+	kind  changes.Kind
 	whole *changes.Pull
 
-	// reads are in order of arrival, and come after so many that have been released.
-	reads    []R
-	arrivals []time.Duration
-	released int
-
-	// underWay has the pulls whose replies count, oldest first. They are of one chain.
-	underWay []flight
-	pulls    uint32
-	leftAt   time.Duration
+	// flights has the pulls whose reads wait, oldest first. No mark comes behind a plain pull.
+	flights []flight[R]
+	// uncovered has the reads that wait for the next.
+	uncovered []held[R]
+	pulls     uint64
+	leftAt    time.Duration
 	// trip is the usual time that a pull takes.
 	trip time.Duration
 	// isChained says that the last reply came from a ring, which can answer the next pull before that of this one is known.
@@ -49,29 +47,65 @@ type Follower[R any] struct {
 	// isCurrent says that the last reply has reached the present, and that no pull has been given up since.
 	isCurrent bool
 	failures  int
+
+	stream
 }
 
-// A flight is a pull under way.
-type flight struct {
+// A held is a read that waits.
+type held[R any] struct {
+	read      R
+	arrivedAt time.Duration
+	// writes is that of its place when it arrived.
+	place  *Place
+	writes uint64
+}
+
+// A flight is a pull, with the reads that it covers.
+type flight[R any] struct {
 	ticket changes.Ticket
 	leftAt time.Duration
-	// covers counts the reads that had arrived when it left, released ones included.
-	covers int
+	reads  []held[R]
+	isMark bool
+	// at is set once a mark has its reply. Its reads then wait for the changes through that state.
+	at *changes.State
 }
 
-// Arrive holds a read.
-func (f *Follower[R]) Arrive(read R, now time.Duration) {
-	f.reads, f.arrivals = append(f.reads, read), append(f.arrivals, now)
-	if broken.Rule("F1 a pull covers reads that came after it left") {
-		f.NoteUnsent()
+// A Batch is work for a Board: a pull to take and the reads to answer then, or without a pull, reads to hand back.
+type Batch[R any] struct {
+	Pull  *changes.Pull
+	Reads []R
+}
+
+func batchOf[R any](pull *changes.Pull, waiting []held[R]) Batch[R] {
+	reads := make([]R, len(waiting))
+	for i := range waiting {
+		reads[i] = waiting[i].read
+	}
+	return Batch[R]{pull, reads}
+}
+
+// Arrive holds a connection's read. IsUnsent says that the latest pull has yet to leave this process.
+func (f *Follower[R]) Arrive(read R, place *Place, isUnsent bool, now time.Duration) {
+	waiting, last := held[R]{read, now, place, place.writes}, f.newest()
+	isUnsent = isUnsent || broken.Rule("F1 a pull covers reads that came after it left")
+	followsWrites := place.wroteBehind < f.pulls || broken.Rule("F9 a mark covers reads whose writes are behind it")
+	if place.awaits = f.marks + 1; last == nil || last.ticket != f.ticket(last.ticket.Chain()) || last.at != nil || !isUnsent || !followsWrites {
+		f.uncovered = append(f.uncovered, waiting)
+	} else if last.reads = append(last.reads, waiting); last.isMark {
+		place.awaits = f.marks
 	}
 }
 
-// NoteUnsent says that the latest pull has yet to leave this process. So it covers all the reads so far.
-func (f *Follower[R]) NoteUnsent() {
-	if last := len(f.underWay) - 1; last >= 0 {
-		f.underWay[last].covers = f.released + len(f.reads)
+func (f *Follower[R]) newest() *flight[R] {
+	if len(f.flights) == 0 {
+		return nil
 	}
+	return &f.flights[len(f.flights)-1]
+}
+
+// ticket returns that of the latest pull, if that is of some chain.
+func (f *Follower[R]) ticket(chain uint32) changes.Ticket {
+	return changes.Ticket(chain)<<32 | changes.Ticket(uint32(f.pulls))
 }
 
 // IsSound reports whether the last pull has succeeded, and has not found a key of another type.
@@ -83,60 +117,113 @@ func (f *Follower[R]) State() changes.State { return f.state }
 // RingBytes returns the memory of its ring.
 func (f *Follower[R]) RingBytes() int { return f.ring.Bytes() }
 
-// UnderWay counts the pulls whose replies it awaits.
-func (f *Follower[R]) UnderWay() int { return len(f.underWay) }
+// IsPulling reports whether it awaits the reply to a pull.
+func (f *Follower[R]) IsPulling() bool { return f.oldestUnanswered() < len(f.flights) }
+
+func (f *Follower[R]) oldestUnanswered() (at int) {
+	for at < len(f.flights) && f.flights[at].at != nil {
+		at++
+	}
+	return at
+}
 
 // Due returns when the next pull is to leave, unless it must wait for a read or a reply.
-func (f *Follower[R]) Due() (at time.Duration, isWanted bool) {
-	spaced := f.leftAt + min(max(f.trip/pullsInTrip, leastSpacing), IdleSpacing)
-	switch last := len(f.underWay) - 1; {
-	case last >= 0:
-		isWanted = !f.isCurrent || f.underWay[last].covers < f.released+len(f.reads)
-		return spaced, isWanted && f.isChained && len(f.underWay) < mostUnderWay
+func (f *Follower[R]) Due(now time.Duration) (at time.Duration, isWanted bool) {
+	isMark := f.wantsMark(now)
+	switch {
+	case !isMark && !f.isDrained(): // its changes could pass a mark, or lack a write
+		return 0, false
+	case f.IsPulling():
+		isWanted = (!f.isCurrent || len(f.uncovered) > 0) && (f.isChained || isMark) && len(f.flights) < mostUnderWay
+		return f.leftAt + min(max(f.trip/pullsInTrip, leastSpacing), IdleSpacing), isWanted
 	case f.failures > 0:
 		return f.leftAt + min(IdleSpacing<<min(f.failures-1, 8), longestRest), true
 	case !f.isCurrent:
 		return f.leftAt, true
-	case len(f.reads) > 0:
+	case len(f.uncovered) > 0:
 		return f.leftAt + leastSpacing, true
 	}
 	return f.leftAt + IdleSpacing, true
 }
 
-// Pull says that a pull is about to leave, and returns its cursor.
-func (f *Follower[R]) Pull(now time.Duration) changes.Cursor {
+// Pull says that a pull is about to leave, and returns its cursor. A mark must go in the stream of the writes.
+func (f *Follower[R]) Pull(now time.Duration) (_ changes.Cursor, isMark bool) {
+	if isMark = f.wantsMark(now); isMark {
+		if f.hasPlainPulls() && !broken.Rule("F9 a plain pull counts beside a mark") {
+			f.endChain()
+		}
+		f.marks, f.marksUnderWay = f.marks+1, f.marksUnderWay+1
+	}
 	f.pulls++
-	ticket := changes.Ticket(f.Chain)<<32 | changes.Ticket(f.pulls)
-	f.underWay, f.leftAt = append(f.underWay, flight{ticket, now, f.released + len(f.reads)}), now
-	return changes.Cursor{Version: f.ring.Head(), Ticket: ticket}
+	f.flights = append(f.flights, flight[R]{ticket: f.ticket(f.Chain), leftAt: now, reads: f.uncovered, isMark: isMark})
+	f.uncovered, f.leftAt = nil, now
+	return changes.Cursor{Version: f.ring.Head(), Ticket: f.ticket(f.Chain)}, isMark
 }
+
+func (f *Follower[R]) hasPlainPulls() bool { return len(f.flights) > 0 && !f.newest().isMark }
 
 func (f *Follower[R]) find(ticket changes.Ticket) int {
-	return slices.IndexFunc(f.underWay, func(pull flight) bool { return pull.ticket == ticket })
+	return slices.IndexFunc(f.flights, func(pull flight[R]) bool { return pull.ticket == ticket })
 }
 
-// endChain gives up all pulls under way.
+// cut removes the flights from one on, and leaves their reads to the next pull.
+func (f *Follower[R]) cut(from int) {
+	var reads []held[R]
+	for _, pull := range f.flights[from:] {
+		reads = append(reads, pull.reads...)
+	}
+	f.flights, f.uncovered = slices.Delete(f.flights, from, len(f.flights)), append(reads, f.uncovered...)
+}
+
+// endChain gives up the plain pulls under way.
 func (f *Follower[R]) endChain() {
+	if plain := slices.IndexFunc(f.flights, func(pull flight[R]) bool { return !pull.isMark }); plain >= 0 {
+		f.cut(plain)
+	}
 	f.Chain++
-	f.underWay, f.isChained = f.underWay[:0], false
+	f.isChained = false
 }
 
-// Receive takes a pull's reply, and appends the reads that may be answered from the state that it makes. If it is accepted,
-// the Board must take the pull before those reads, as it is on return: it has lost the changes that are known, and one that is damaged has been made Lost.
-func (f *Follower[R]) Receive(ticket changes.Ticket, pull *changes.Pull, now time.Duration, covered []R) (_ []R, accepted bool) {
+// Receive takes a pull's reply, which it keeps, and appends the Board's work.
+func (f *Follower[R]) Receive(ticket changes.Ticket, pull *changes.Pull, now time.Duration, work []Batch[R]) []Batch[R] {
 	at := f.find(ticket)
-	if at < 0 && broken.Rule("F3 the reply to a pull that was given up counts") {
-		at = len(f.underWay) - 1
+	if at < 0 && f.hasPlainPulls() && broken.Rule("F3 the reply to a pull that was given up counts") {
+		at, ticket = len(f.flights)-1, f.newest().ticket
 	}
 	if at < 0 {
-		return covered, false
+		return work
 	}
-	flown, hasChanges := f.underWay[at], pull.Kind <= changes.Partial
-	if pull.From != f.ring.Head() && (!hasChanges || !pull.SkipTo(f.ring.Head())) {
-		f.Abandon(ticket)
-		return covered, false
+	flown, head := &f.flights[at], f.ring.Head()
+	goesOn := pull.Kind != changes.Marked && (pull.From == head || pull.Kind <= changes.Partial && pull.SkipTo(head))
+	if f.trip += (now - flown.leftAt - f.trip) / 8; flown.isMark {
+		flown.at = new(pull.State)
+		flown.at.Version, f.marksUnderWay = pull.Latest, f.marksUnderWay-1
+		goesOn = goesOn && f.oldestUnanswered() > at
 	}
-	if hasChanges && (f.ring.Extend(pull.List) != nil || f.ring.Head() != pull.Version) {
+	if !goesOn {
+		f.endChain()
+		f.isCurrent = false
+		return f.stopAtMarks(&changes.Pull{From: head, State: changes.State{Version: head}}, work)
+	}
+	f.follow(pull)
+	switch {
+	case pull.Kind > changes.Partial:
+		work = f.startAnew(at, pull, work)
+	case flown.isMark:
+		if work = f.stopAtMarks(pull, work); len(pull.List) > 0 {
+			work = append(work, Batch[R]{Pull: pull})
+		}
+	default:
+		work = f.stopAtMarks(pull, work)
+		work = f.cover(f.find(ticket), pull, work)
+	}
+	f.isCurrent = pull.Kind != changes.Partial && (len(f.flights) == 0 || f.flights[0].at == nil)
+	return work
+}
+
+// follow takes a reply that goes on from the last. One that is damaged is made Lost.
+func (f *Follower[R]) follow(pull *changes.Pull) {
+	if pull.Kind <= changes.Partial && (f.ring.Extend(pull.List) != nil || f.ring.Head() != pull.Version) {
 		*pull = changes.Pull{Kind: changes.Lost}
 	}
 	switch {
@@ -149,62 +236,106 @@ func (f *Follower[R]) Receive(ticket changes.Ticket, pull *changes.Pull, now tim
 	case len(pull.List) > 0 && !broken.Rule("F6 a holder hands on a whole set that has changed since"):
 		f.whole = nil
 	}
-	f.state, f.ring.Limit = pull.State, RingBytes(pull.State)
-	f.trip += (now - flown.leftAt - f.trip) / 8
-	f.underWay, f.isChained = slices.Delete(f.underWay, 0, at+1), true
-	if pull.Kind > changes.Partial {
-		f.endChain()
-	}
-	f.failures, f.isCurrent = 0, pull.Kind != changes.Partial
-	if !f.isCurrent && !broken.Rule("F1 a pull that stops short of the present covers reads") {
-		return covered, true
-	}
-	return f.release(min(max(flown.covers-f.released, 0), len(f.reads)), covered), true
+	f.state, f.kind, f.ring.Limit = pull.State, pull.Kind, RingBytes(pull.State)
+	f.failures, f.isChained = 0, true
 }
 
-// Fail says that a pull has no reply, and appends all reads, which must be relayed.
-func (f *Follower[R]) Fail(ticket changes.Ticket, relayed []R) (_ []R, counts bool) {
-	if f.find(ticket) < 0 {
-		return relayed, false
+// startAnew is for a reply without changes. No earlier mark can be reached any more, and no later plain pull is known to be newer.
+func (f *Follower[R]) startAnew(at int, pull *changes.Pull, work []Batch[R]) []Batch[R] {
+	for ; at > 0 && f.flights[0].isMark; at-- {
+		work, f.flights = append(work, batchOf(nil, f.flights[0].reads)), slices.Delete(f.flights, 0, 1)
+	}
+	work = f.cover(at, pull, work)
+	f.endChain()
+	return work
+}
+
+// cover ends a flight, and the plain pulls before it. If the reply stops short of the present, the next pull takes their reads.
+func (f *Follower[R]) cover(at int, pull *changes.Pull, work []Batch[R]) []Batch[R] {
+	first := min(f.oldestUnanswered(), at)
+	if pull.Kind != changes.Partial { // the marks that are left are of a history that has been lost
+		for _, mark := range f.flights[:first] {
+			work = append(work, batchOf(nil, mark.reads))
+		}
+		f.flights, at, first = slices.Delete(f.flights, 0, first), at-first, 0
+	}
+	reads := f.flights[first].reads
+	for _, later := range f.flights[first+1 : at+1] {
+		reads = append(reads, later.reads...)
+	}
+	if f.flights = slices.Delete(f.flights, first, at+1); pull.Kind != changes.Partial || broken.Rule("F1 a pull that stops short of the present covers reads") {
+		return append(work, batchOf(pull, reads))
+	}
+	next := &f.uncovered
+	if first < len(f.flights) {
+		next = &f.flights[first].reads
+	}
+	*next = append(reads, *next...)
+	return append(work, Batch[R]{Pull: pull})
+}
+
+// Fail says that a pull has no reply, and appends the reads that must be handed back for that.
+func (f *Follower[R]) Fail(ticket changes.Ticket, now time.Duration, work []Batch[R]) []Batch[R] {
+	switch at := f.find(ticket); {
+	case at < 0:
+		return work
+	case f.flights[at].isMark:
+		f.marksUnderWay, f.isCurrent = f.marksUnderWay-1, false
+		f.breakStream(now)
+		work = append(work, batchOf(nil, f.flights[at].reads))
+		f.flights = slices.Delete(f.flights, at, at+1)
+		f.endChain()
+		return work
 	}
 	f.failures++
 	f.Abandon(ticket)
-	return f.ReleaseAll(relayed), true
+	return f.ReleaseAll(work)
 }
 
-// Abandon gives up a pull and the rest of its chain, so that the next can go to another source at once.
+// Abandon gives up a plain pull and the rest of its chain, so that the next can go to another source at once.
 func (f *Follower[R]) Abandon(ticket changes.Ticket) {
-	if f.find(ticket) >= 0 {
+	if at := f.find(ticket); at >= 0 && !f.flights[at].isMark {
 		f.endChain()
 		f.isCurrent = false
 	}
 }
 
-// Expire appends the reads that have run out of Patience, which must be relayed.
-func (f *Follower[R]) Expire(now time.Duration, relayed []R) []R {
-	count := 0
-	for count < len(f.reads) && now-f.arrivals[count] >= Patience {
-		count++
+// Expire appends the reads that have run out of Patience, which must be handed back. One that a write has passed stays.
+func (f *Follower[R]) Expire(now time.Duration, work []Batch[R]) []Batch[R] {
+	return f.release(work, func(h held[R]) bool {
+		return now-h.arrivedAt >= Patience && (h.writes == h.place.writes || broken.Rule("F9 a read that a write has passed runs out of patience"))
+	})
+}
+
+// ReleaseAll appends all reads, which must be handed back.
+func (f *Follower[R]) ReleaseAll(work []Batch[R]) []Batch[R] {
+	return f.release(work, func(held[R]) bool { return true })
+}
+
+func (f *Follower[R]) release(work []Batch[R], goes func(held[R]) bool) []Batch[R] {
+	var gone []R
+	take := func(h held[R]) bool {
+		if goes(h) {
+			gone = append(gone, h.read)
+			return true
+		}
+		return false
 	}
-	return f.release(count, relayed)
+	for i := range f.flights {
+		f.flights[i].reads = slices.DeleteFunc(f.flights[i].reads, take)
+	}
+	if f.uncovered = slices.DeleteFunc(f.uncovered, take); len(gone) > 0 {
+		work = append(work, Batch[R]{Reads: gone})
+	}
+	return work
 }
 
 // Waited returns how long the oldest pull has been under way.
 func (f *Follower[R]) Waited(now time.Duration) time.Duration {
-	if len(f.underWay) == 0 {
-		return 0
+	if at := f.oldestUnanswered(); at < len(f.flights) {
+		return now - f.flights[at].leftAt
 	}
-	return now - f.underWay[0].leftAt
-}
-
-// ReleaseAll appends all reads, which must be relayed.
-func (f *Follower[R]) ReleaseAll(relayed []R) []R { return f.release(len(f.reads), relayed) }
-
-func (f *Follower[R]) release(count int, dst []R) []R {
-	dst = append(dst, f.reads[:count]...)
-	f.reads, f.arrivals = slices.Delete(f.reads, 0, count), slices.Delete(f.arrivals, 0, count)
-	f.released += broken.If("F1 the reads behind one that is relayed take its place in the pull", 0, count)
-	return dst
+	return 0
 }
 
 // Answer answers another copy's pull, which Receive has just returned as a read (F6). It keeps the list in buffer.
@@ -212,6 +343,8 @@ func (f *Follower[R]) Answer(buffer changes.List, cursor changes.Cursor) changes
 	pull := f.ring.Pull(buffer, cursor, f.state)
 	if pull.Kind == changes.Lost && f.whole != nil {
 		pull.Kind, pull.List = changes.Whole, append(pull.List, f.whole.List...)
+	} else if pull.Kind == changes.Present && f.kind == changes.Partial { // the sizes are those of a later state
+		pull.Kind = changes.Partial
 	}
 	return pull
 }

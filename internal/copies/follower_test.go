@@ -34,12 +34,13 @@ func (s *chainScene) write() {
 func (s *chainScene) readAndPull() changes.Cursor {
 	s.Helper()
 	s.reads++
-	s.follower.Arrive(s.reads, s.now)
+	s.follower.Arrive(s.reads, new(Place), false, s.now)
 	s.now += IdleSpacing
-	if due, isWanted := s.follower.Due(); !isWanted || due > s.now {
+	if due, isWanted := s.follower.Due(s.now); !isWanted || due > s.now {
 		s.Fatalf("read %d must wait for an earlier pull", s.reads)
 	}
-	return s.follower.Pull(s.now)
+	cursor, _ := s.follower.Pull(s.now)
+	return cursor
 }
 
 func (s *chainScene) answer(cursor changes.Cursor) changes.Pull {
@@ -48,8 +49,8 @@ func (s *chainScene) answer(cursor changes.Cursor) changes.Pull {
 
 func (s *chainScene) expect(cursor changes.Cursor, pull changes.Pull, accepted bool, covered ...int) {
 	s.Helper()
-	if got, isAccepted := s.follower.Receive(cursor.Ticket, &pull, s.now, nil); isAccepted != accepted || !slices.Equal(got, covered) {
-		s.Fatalf("%+v is accepted: %t, and covers %v", pull, isAccepted, got)
+	if work := s.follower.Receive(cursor.Ticket, &pull, s.now, nil); (len(work) > 0) != accepted || accepted && !slices.Equal(work[0].Reads, covered) {
+		s.Fatalf("%+v gives %+v", pull, work)
 	}
 }
 
@@ -88,4 +89,25 @@ func TestNoReplyTakesACopyBack(t *testing.T) {
 		s.expect(first, small(first, 1), true, 3)
 		s.expect(second, s.answer(second), false)
 	})
+}
+
+func TestNoChangesPassAMarkWhoseReplyIsLate(t *testing.T) {
+	s, place := newChainScene(t), new(Place)
+	var marks [2]changes.Cursor
+	var replies [2]changes.Pull
+	for i := range marks {
+		s.follower.Arrive(10+i, place, false, s.now)
+		_, marks[i], _ = s.follower.Write(place, s.now)
+		replies[i] = s.answer(marks[i])
+		s.write()
+		s.follower.Wrote(false, s.now)
+	}
+	s.follower.Arrive(12, place, false, s.now)
+	if _, isWanted := s.follower.Due(s.now + time.Second); isWanted {
+		t.Error("a plain pull may leave")
+	}
+	s.expect(marks[1], replies[1], false)
+	s.expect(marks[0], replies[0], true, 10)
+	last := s.readAndPull()
+	s.expect(last, s.answer(last), true, 11)
 }

@@ -17,14 +17,14 @@ import (
 
 // The simulator has three holders of copies follow one key, from its primary or from each other, and lets a seed choose each step.
 // A read returns a digest of the whole set. Writes take effect in one step, so a history is linearizable exactly if each read
-// returns a state that the key has had between its arrival and its answer.
+// returns a state that the key has had between its arrival and its answer. connections_test.go has the clients, and checks their order too.
 
 var seeds = flag.Uint64("seeds", 60, "how many seeds the simulator runs")
 
 // A read is a client's, or else another holder's pull.
 type read struct {
-	arrived int // in the timeline
-	pull    *message
+	*order
+	pull *message
 }
 
 // A message is a pull on its way to its source, or with a reply on its way back.
@@ -34,15 +34,10 @@ type message struct {
 	reply          *changes.Pull
 }
 
-type batch struct {
-	pull  *changes.Pull
-	reads []read
-}
-
 type holder struct {
 	follower Follower[read]
 	board    Board
-	queue    []batch
+	queue    []Batch[read]
 	source   *holder
 	latest   changes.Ticket
 	// fill takes the next step of the fill under way.
@@ -50,8 +45,8 @@ type holder struct {
 	stopFill    func()
 	pausedUntil time.Duration
 	answered    int
-	// shown is the place in the timeline of the state that its last read has seen.
-	shown int
+	connections [2]connection
+	stream      streamModel
 }
 
 type world struct {
@@ -61,8 +56,10 @@ type world struct {
 	holders [3]holder
 	network []*message
 	isCalm  bool
-	fault   error
-	seen    map[string]int
+	// upsets counts what may cost a read its answer.
+	upsets int
+	fault  error
+	seen   map[string]int
 }
 
 func (w *world) chance(oneIn int) bool { return w.random.IntN(oneIn) == 0 }
@@ -73,13 +70,19 @@ func (w *world) step() {
 		w.strike()
 	}
 	h := &w.holders[w.random.IntN(len(w.holders))]
-	switch choice := w.random.IntN(12); {
+	switch choice := w.random.IntN(16); {
 	case choice == 0 && !w.key.isLocked:
 		w.key.write(false, w.random.IntN(4))
 	case choice <= 4:
 		w.deliver()
 	case choice == 5:
-		h.follower.Arrive(read{arrived: len(w.key.timeline) - 1}, w.now)
+		w.send(h, SureRead)
+	case choice == 12:
+		w.send(h, []Kind{Write, Write, Write, SureRead, SureRead, UnsureRead}[w.random.IntN(6)])
+	case choice == 13:
+		w.runStream(h)
+	case choice >= 14:
+		w.answerStream(h)
 	case w.now < h.pausedUntil:
 	case choice <= 7:
 		w.pull(h)
@@ -88,16 +91,17 @@ func (w *world) step() {
 	case choice == 10:
 		w.tend(h)
 	default:
-		w.enqueue(h, nil, h.follower.Expire(w.now, nil))
+		w.expire(h, w.now)
 	}
 }
 
 func (w *world) strike() {
 	h := &w.holders[w.random.IntN(len(w.holders))]
-	switch w.random.IntN(12) {
+	switch w.random.IntN(15) {
 	case 0: // a failover or a move
 		w.key.changePrimary(0)
 	case 1: // a forced recovery
+		w.upsets++
 		w.key.changePrimary(1 + w.random.IntN(6))
 	case 2: // a restore, a rename or a stored result
 		w.key.write(true, 20)
@@ -116,26 +120,32 @@ func (w *world) strike() {
 			h.source = &w.holders[w.random.IntN(len(w.holders))]
 		}
 	case 8:
-		reads, _ := h.follower.Fail(h.latest, nil)
-		w.enqueue(h, nil, reads)
+		w.upsets++
+		h.queue = h.follower.Fail(h.latest, w.now, h.queue)
 	case 9: // its older reads run out of patience
 		w.now += Patience - time.Duration(w.random.IntN(5000))*time.Microsecond
 		w.key.write(false, 2)
-		h.follower.Arrive(read{arrived: len(w.key.timeline) - 1}, w.now)
-		w.enqueue(h, nil, h.follower.Expire(w.now+5*time.Millisecond, nil))
+		w.send(h, SureRead)
+		w.expire(h, w.now+5*time.Millisecond)
+	case 10, 11, 12:
+		w.strikeStream(h)
 	default: // its reply may still come
 		h.follower.Abandon(h.latest)
 	}
 }
 
 func (w *world) pull(h *holder) {
-	if due, isWanted := h.follower.Due(); isWanted && due <= w.now {
-		m := &message{holder: h, source: h.source}
-		m.cursor = h.follower.Pull(w.now)
-		h.latest, w.network = m.cursor.Ticket, append(w.network, m)
-		if h.follower.UnderWay() > 1 {
-			w.seen["several pulls under way"]++
-		}
+	if due, isWanted := h.follower.Due(w.now); !isWanted || due > w.now {
+		return
+	}
+	if h.follower.IsPulling() {
+		w.seen["several pulls under way"]++
+	}
+	if cursor, isMark := h.follower.Pull(w.now); isMark {
+		h.stream.add(&parcel{mark: cursor})
+	} else {
+		h.latest, w.network = cursor.Ticket, append(w.network, &message{holder: h, source: h.source, cursor: cursor})
+		h.stream.unsent = nil
 	}
 }
 
@@ -152,9 +162,9 @@ func (w *world) deliver() {
 	switch {
 	case !w.isCalm && w.chance(200): // it is cut off
 	case m.reply != nil:
-		w.receive(m)
+		w.receive(m.holder, m.cursor.Ticket, m.reply)
 	case m.source != nil:
-		m.source.follower.Arrive(read{pull: m}, w.now)
+		m.source.follower.Arrive(read{pull: m}, new(Place), false, w.now)
 	default:
 		w.reply(m, w.key.pull(m.cursor))
 	}
@@ -167,21 +177,18 @@ func (w *world) reply(m *message, pull changes.Pull) {
 	w.seen[fmt.Sprintf("a pull of kind %d from a holder: %t", pull.Kind, m.source != nil)]++
 }
 
-func (w *world) receive(m *message) {
-	h := m.holder
-	if reads, accepted := h.follower.Receive(m.cursor.Ticket, m.reply, w.now, nil); accepted {
-		w.enqueue(h, m.reply, slices.DeleteFunc(reads, func(r read) bool {
-			if r.pull != nil {
+func (w *world) receive(h *holder, ticket changes.Ticket, reply *changes.Pull) {
+	if reply.Kind == changes.Lost || reply.Kind == changes.Whole {
+		w.upsets++
+	}
+	for _, b := range h.follower.Receive(ticket, reply, w.now, nil) {
+		b.Reads = slices.DeleteFunc(b.Reads, func(r read) bool {
+			if r.pull != nil && b.Pull != nil {
 				w.reply(r.pull, h.follower.Answer(nil, r.pull.cursor))
 			}
-			return r.pull != nil
-		}))
-	}
-}
-
-func (w *world) enqueue(h *holder, pull *changes.Pull, reads []read) {
-	if pull != nil || len(reads) > 0 {
-		h.queue = append(h.queue, batch{pull, reads})
+			return r.pull != nil && b.Pull != nil
+		})
+		h.queue = append(h.queue, b)
 	}
 }
 
@@ -202,28 +209,22 @@ func (w *world) apply(h *holder) {
 		return
 	}
 	b := h.queue[0]
-	if h.queue = h.queue[1:]; b.pull != nil {
-		w.note(h.board.Take(b.pull))
+	if h.queue = h.queue[1:]; b.Pull != nil {
+		w.note(h.board.Take(b.Pull))
 	}
-	for _, r := range b.reads {
-		if r.pull != nil { // it is relayed
+	for _, r := range b.Reads {
+		switch {
+		case r.pull != nil: // it is relayed
 			r.pull.source, w.network = nil, append(w.network, r.pull)
-		} else if b.pull != nil && h.board.Set() != nil {
-			w.answer(h, r)
+		case b.Pull == nil, h.board.Set() == nil, r.from.lane.IsDiverted(r.seat), r.seat.Kind == UnsureRead && w.chance(2):
+			w.handBack(r.order, Relay)
+		default:
+			for member, score := range h.board.Set().Ascend(0) {
+				r.digest += digestOf(member, score)
+			}
+			h.answered++
+			w.finish(r.order)
 		}
-	}
-}
-
-func (w *world) answer(h *holder, r read) {
-	var digest uint64
-	for member, score := range h.board.Set().Ascend(0) {
-		digest += digestOf(member, score)
-	}
-	h.answered, h.shown = h.answered+1, max(h.shown, r.arrived)
-	if later := slices.Index(w.key.timeline[h.shown:], digest); later >= 0 {
-		h.shown += later
-	} else {
-		w.fault = errors.Join(w.fault, errors.New("a read is not linearizable, or shows an older state than the one before it"))
 	}
 }
 
@@ -322,7 +323,7 @@ func TestSeeds(t *testing.T) {
 			t.Fatalf("seed %d has a fault: %v", seed, err)
 		}
 	}
-	const kindsOfPull, others = 4 * 2, 4
+	const kindsOfPull, others = 4 * 2, 9
 	if t.Log(seen); len(seen) != kindsOfPull+others {
 		t.Errorf("the seeds have met only %v", seen)
 	}
@@ -331,14 +332,20 @@ func TestSeeds(t *testing.T) {
 var breakages = []string{
 	"F1 a pull covers reads that came after it left",
 	"F1 a pull that stops short of the present covers reads",
-	"F1 the reads behind one that is relayed take its place in the pull",
 	"F3 the reply to a pull that was given up counts",
+	"F4 commands stay behind one that is handed back",
 	"F5 a board answers while it replays",
 	"F6 a holder hands on a whole set that has changed since",
 	"F7 a cursor that the ring lacks takes the next",
 	"F7 a board goes on after a gap",
 	"F8 changes during a fill are dropped",
 	"F8 the versions of pages are not checked",
+	"F9 a write passes a read without a mark",
+	"F9 a mark covers reads whose writes are behind it",
+	"F9 a mark's reads see later changes",
+	"F9 a plain pull counts beside a mark",
+	"F9 a read that a write has passed runs out of patience",
+	"F9 a read is relayed behind a write that has passed it",
 }
 
 func TestSimulatorNoticesEachBrokenRule(t *testing.T) {

@@ -113,7 +113,7 @@ func (s *source) pull(cursor changes.Cursor) changes.Pull {
 	if len(s.members) > wholeMembers {
 		return s.ring.Pull(nil, cursor, present)
 	}
-	return changes.Pull{Kind: changes.Whole, From: cursor.Version, State: present, List: s.page(changes.PageRequest{Count: wholeMembers, Step: 1}).List}
+	return changes.Pull{Kind: changes.Whole, From: cursor.Version, Latest: present.Version, State: present, List: s.page(changes.PageRequest{Count: wholeMembers, Step: 1}).List}
 }
 
 // page cuts each page short at a few members, and samples more of them than it is asked to.

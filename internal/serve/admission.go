@@ -32,6 +32,7 @@ type admission struct {
 	lastWrite clustermap.Seq
 	fences    fences
 	rerun     rerun
+	lookouts  map[string]*lookout // by key
 	// readMetLock says that the read that has just been started must wait after all.
 	readMetLock bool
 
@@ -201,6 +202,7 @@ func (a *admission) startWrite(p pending) {
 	r, h := a.replica, a.replica.host
 	p.Call.Backups, p.Call.Unapplied = r.FollowersCapacity(), r.End().Seq-r.Applied()
 	p.Call.Hot = r.lead.heat.tooHotToLock
+	a.screenMark(p.Call)
 	switch {
 	case !p.Write && !p.Call.Crowded:
 		a.logRequest(p)

@@ -128,6 +128,8 @@ type traits struct {
 	lengthy bool
 	// feedsCopy keeps it from the backups, since many reads wait for it, and would wait for their applying too.
 	feedsCopy bool
+	// isMark is set by Caller.SendMark.
+	isMark bool
 	// decides marks the Decide of a block across slots that goes in a stream (steps.go).
 	decides bool
 	// hasIDCarrier marks a block to which the client has added a first command (idcarrier.go).
@@ -170,6 +172,8 @@ type origin struct {
 	lateAt instant
 	// pop may be nil.
 	pop *ProvisionalPop
+	// isForMany is set by Caller.ForMany.
+	isForMany bool
 	// hasLeft may be nil. See Caller.NoteLeaving.
 	hasLeft *atomic.Bool
 }
@@ -181,7 +185,7 @@ type ordering struct {
 	stage      command.Stage
 	dependency dependency
 	pinning    pinning
-	// place is that of a placeholder.
+	// place is that of a placeholder, or of a Decide in a stream.
 	place *streamPlace
 	// abortCause is set once the client has given up on it or on an earlier request of its stream. It is not sent from then on.
 	abortCause error
@@ -318,7 +322,7 @@ func (r *request) returnsData() bool {
 // In the run of an edge's client any limit counts, since that client sends it all again if it loses the replies.
 func (r *request) isWithheldBy(err error) bool {
 	reply, isReply := err.(Error) //nolint:errorlint // Replies are never wrapped.
-	return isReply && (r.returnsData() || r.turn.InRuns) && reply.refusal() == command.Withheld
+	return isReply && (r.isMark || (r.returnsData() || r.turn.InRuns) && reply.refusal() == command.Withheld)
 }
 
 // failure returns the error for giving up: any doubt outranks the cause.

@@ -75,7 +75,7 @@ func (q *partitionQueue) hasRoomFor(r *request) bool {
 		return false
 	case q.atBackup && (!r.suitsBackup() || q.client.reads.share == 0):
 		return false
-	case r.mode == forwarded && q.inFlight >= turnLength && c.owed.count >= crowdedReplies:
+	case r.mode == forwarded && !r.isForMany && q.inFlight >= turnLength && c.owed.count >= crowdedReplies:
 		return false
 	case r.bulk:
 		return c.bulk && len(c.window.waiting) == 0 && c.window.admits(q.partition)

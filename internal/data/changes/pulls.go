@@ -29,6 +29,8 @@ const (
 	Whole
 	// Lost has only the present State, since the changes after the cursor are not known. That is zero for a key of another type.
 	Lost
+	// Marked has only the State, and is what every replica stores for a pull under a request ID. The first attempt gets a usual reply.
+	Marked
 )
 
 // PullBytes is about the longest list of a Pull. It takes a millisecond or two to apply.
@@ -39,6 +41,8 @@ type Pull struct {
 	Kind Kind
 	// From is the version after which the source has looked for changes.
 	From Version
+	// Latest is the set's version at the instant of the pull. Only the Version of a Partial one differs.
+	Latest Version
 	State
 	List List
 }
@@ -84,7 +88,7 @@ func (r *Ring) Pull(buffer List, cursor Cursor, present State) Pull {
 	}
 	list, reached, found := r.Since(buffer[:0], from, PullBytes)
 	if !found {
-		return Pull{Lost, from, present, list}
+		return Pull{Lost, from, present.Version, present, list}
 	}
 	if r.chains == nil || len(r.chains) >= mostChains {
 		r.chains = map[uint32]served{}
@@ -92,11 +96,11 @@ func (r *Ring) Pull(buffer List, cursor Cursor, present State) Pull {
 	if cursor.Ticket.Chain() != 0 {
 		r.chains[cursor.Ticket.Chain()] = served{cursor.Ticket, from, reached}
 	}
+	pull := Pull{Present, from, present.Version, present, list}
 	if reached != present.Version {
-		present.Version = reached
-		return Pull{Partial, from, present, list}
+		pull.Kind, pull.Version = Partial, reached
 	}
-	return Pull{Present, from, present, list}
+	return pull
 }
 
 // SkipTo drops the changes through a version from a pull that has some. It reports false if they don't pass that version.
@@ -109,16 +113,16 @@ func (p *Pull) SkipTo(version Version) bool {
 
 // AppendHead encodes all but the List, which must follow.
 func (p *Pull) AppendHead(dst []byte) []byte {
-	return wire.AppendUint(dst, uint64(p.Kind), p.Version, uint64(p.Members), uint64(p.NameBytes), uint64(p.Level), p.From)
+	return wire.AppendUint(dst, uint64(p.Kind), p.Version, uint64(p.Members), uint64(p.NameBytes), uint64(p.Level), p.From, p.Latest)
 }
 
 // ParsePull decodes one within the same memory. The list is checked as it is read.
 func ParsePull(encoded []byte) (Pull, error) {
 	const mostMembers, mostNameBytes = 1 << 32, 1 << 50
-	var fields [6]uint64
+	var fields [7]uint64
 	list, ok := wire.CutUints(encoded, fields[:])
-	if !ok || fields[0] > uint64(Lost) || fields[2] > mostMembers || fields[3] > mostNameBytes {
+	if !ok || fields[0] > uint64(Marked) || fields[2] > mostMembers || fields[3] > mostNameBytes {
 		return Pull{}, wire.ErrMalformed
 	}
-	return Pull{Kind(fields[0]), fields[5], State{fields[1], int64(fields[2]), int64(fields[3]), clustermap.Level(fields[4])}, list}, nil
+	return Pull{Kind(fields[0]), fields[5], fields[6], State{fields[1], int64(fields[2]), int64(fields[3]), clustermap.Level(fields[4])}, list}, nil
 }

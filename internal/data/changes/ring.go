@@ -86,9 +86,9 @@ func (r *Ring) chunk(i int) *chunk {
 	return &r.closed[i]
 }
 
-// Since appends the changes after a version, until they reach the head or pass some bytes, and returns the version that they make.
+// find returns the chunk with the changes after a version, and those of them that it has.
 // It finds only a version that the set has had (F7). Another, however near, may be of a history that was lost, or of another value.
-func (r *Ring) Since(dst List, cursor Version, bytes int) (_ List, reached Version, found bool) {
+func (r *Ring) find(cursor Version) (chunkAt int, rest List, found bool) {
 	i := len(r.closed)
 	if cursor < r.open.base {
 		var exact bool
@@ -97,17 +97,23 @@ func (r *Ring) Since(dst List, cursor Version, bytes int) (_ List, reached Versi
 		}
 	}
 	if i < 0 || cursor == 0 || cursor > r.head {
-		return dst, 0, false
+		return 0, nil, false
 	}
 	rest, at := r.chunk(i).list, r.chunk(i).base
 	for item := new(Item); at < cursor && rest.Cut(item) == nil; {
 		at += item.Step
 	}
-	if at != cursor {
-		if !broken.Rule("F7 a cursor that the ring lacks takes the next") {
-			return dst, 0, false
-		}
-		dst = dst.withMark(at - cursor)
+	if at != cursor && broken.Rule("F7 a cursor that the ring lacks takes the next") {
+		return i, append(List{}.withMark(at-cursor), rest...), true
+	}
+	return i, rest, at == cursor
+}
+
+// Since appends the changes after a version, until they reach the head or pass some bytes, and returns the version that they make.
+func (r *Ring) Since(dst List, cursor Version, bytes int) (_ List, reached Version, found bool) {
+	i, rest, found := r.find(cursor)
+	if !found {
+		return dst, 0, false
 	}
 	end := len(dst) + bytes
 	for dst = append(dst, rest...); i < len(r.closed); dst = append(dst, r.chunk(i).list...) {
@@ -116,4 +122,10 @@ func (r *Ring) Since(dst List, cursor Version, bytes int) (_ List, reached Versi
 		}
 	}
 	return dst, r.head, true
+}
+
+// Has reports whether Since would find a version.
+func (r *Ring) Has(cursor Version) bool {
+	_, _, found := r.find(cursor)
+	return found
 }

@@ -19,25 +19,39 @@ func (k *Key) noteSavedSet() {
 	k.records.NoteSaved(k.generation, k.treeExtent(), from, k.version)
 }
 
+// Mark returns the pull that has no changes, which is alike at all replicas.
+func (k *Key) Mark() changes.Pull {
+	if k.exists() && k.kind != TypeSortedSet {
+		return changes.Pull{Kind: changes.Marked}
+	}
+	return changes.Pull{Kind: changes.Marked, Latest: k.version, State: changes.State{
+		Version: k.version, Members: int64(k.count), NameBytes: k.size - int64(k.count)*records.ScoreBytes, Level: k.tx.Settings().Level,
+	}}
+}
+
+// HasChangesSince reports whether a key is a sorted set whose ring has a version.
+func (p *Partition) HasChangesSince(name []byte, cursor changes.Version) bool {
+	l, known := p.peekKey(name)
+	return known && l.kind == TypeSortedSet && l.spread() && p.Ring(l.generation, l.version).Has(cursor)
+}
+
 // Pull returns the changes to a key since a version. It keeps their list in buffer, and is for a Tx that changes nothing.
 func (k *Key) Pull(buffer changes.List, cursor changes.Cursor) changes.Pull {
-	if k.exists() && k.kind != TypeSortedSet {
-		return changes.Pull{Kind: changes.Lost, From: cursor.Version, List: buffer[:0]}
-	}
-	present := changes.State{
-		Version: k.version, Members: int64(k.count), NameBytes: k.size - int64(k.count)*records.ScoreBytes, Level: k.tx.Settings().Level,
-	}
-	switch {
+	pull := k.Mark()
+	switch pull.From, pull.List = cursor.Version, buffer[:0]; {
+	case k.exists() && k.kind != TypeSortedSet:
+		pull.Kind = changes.Lost
 	case k.spread():
-		return k.tx.partition.Ring(k.generation, k.version).Pull(buffer, cursor, present)
+		return k.tx.partition.Ring(k.generation, k.version).Pull(buffer, cursor, pull.State)
 	case cursor.Version == k.version && k.version != 0:
-		return changes.Pull{Kind: changes.Present, From: cursor.Version, State: present, List: buffer[:0]}
+		pull.Kind = changes.Present
+	default:
+		pull.Kind = changes.Whole
+		for member, score := range k.SortedSet().Range(0, k.count, false) {
+			pull.List = pull.List.WithScore(member, score)
+		}
 	}
-	list := buffer[:0]
-	for member, score := range k.SortedSet().Range(0, k.count, false) {
-		list = list.WithScore(member, score)
-	}
-	return changes.Pull{Kind: changes.Whole, From: cursor.Version, State: present, List: list}
+	return pull
 }
 
 // Page returns some members, and keeps their list in buffer.

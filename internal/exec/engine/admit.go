@@ -48,6 +48,9 @@ func (e *Engine) Admit(id clustermap.PartitionID, c *call.Call, now int64, reply
 	case c.IDWatch != 0 && !e.idWatches.isInTurn(c, p) && !e.isSettled(c, p, now):
 		refuse(reply, command.ErrIDWatchEnded)
 		return false
+	case c.IsMark() && !isMarkInReach(c, p, now) && !e.isSettled(c, p, now):
+		refuse(reply, errMarkOutOfReach)
+		return false
 	case !e.hasRoomFor(c, p, now, reply):
 		e.idWatches.end(c, p)
 		return false

@@ -60,7 +60,7 @@ func init() {
 		"zmrank":           "{t}board NAMES",
 		"zmrevrank":        "{t}board NAMES",
 		"zincrtie":         "{t}board 1 x 0.5",
-		"zchanges":         "{t}board 1",
+		"zchanges":         "{t}board 1 0",
 		"zpage":            "{t}board \x03\x00 \x03\xfe\x7f 0 SIZE 1 | {t}board \x03\x00 \x03\xfe\x7f 0 SIZE 2",
 	})
 }

@@ -8,17 +8,22 @@ import (
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-// These feed the copies of a sorted set: see package copies. Replicas differ in their rings, so no reply may be stored, or count towards a write's.
+// These feed the copies of a sorted set: see package copies. Replicas differ in their rings, so no changes or pages may be stored, or count towards a write's reply.
 func init() { bind(handlers{"zchanges": pullChanges, "zpage": pageOfMembers}) }
 
 // errFeedsAlone is for a payload that was not made by this build's parser, as that of a step may be.
-const errFeedsAlone command.Error = "ERR ZCHANGES and ZPAGE run only by themselves"
+const errFeedsAlone command.Error = "ERR ZPAGE runs only by itself"
 
 func pullChanges(c *run) {
 	cursor, err := changes.ParseCursor(c.args[2], c.args[3])
-	if c.require(err == nil, command.ErrNotInteger) && c.require(c.isOnlyCopy(), errFeedsAlone) {
+	switch {
+	case !c.require(err == nil, command.ErrNotInteger):
+	case c.isOnlyCopy():
 		pull := c.Tx.Key(c.args[1]).Pull(c.scratch, cursor)
 		c.replyInParts(pull.AppendHead, pull.List)
+	default:
+		mark := c.Tx.Key(c.args[1]).Mark()
+		c.replyInParts(mark.AppendHead, c.scratch[:0])
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/keeper"
+	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -186,6 +187,46 @@ func TestCopies(t *testing.T) {
 			u.script(lines...)
 		}
 		u.script("ZCARD order => :2501", "DEL order elsewhere => :2", "ZCARD order => :0")
+	})
+
+	t.Run("let updates pass reads, also while the board is replaced", func(t *testing.T) {
+		t.Parallel()
+		g := startCopying(t, cluster, room, "", "marked")
+		other, ids, random := connect(t, relaying.address), requestid.NewGenerator(), rand.New(rand.NewPCG(2, 2))
+		other.fillBoard("marked", 2500)
+		users, scores := []*user{connect(t, g.address), connect(t, g.address)}, []int{1000, 1000}
+		users[1].raw("HELLO 3")
+		other.script("ZADD marked 1000 me0 1000 me1 => :2")
+		for replaced, marks := 0, int64(0); replaced < 8 && !t.Failed(); {
+			who := random.IntN(len(users))
+			u, name := users[who], "me"+strconv.Itoa(who)
+			g.fromCopy(u, "ZCARD marked")
+			var commands, wants []string
+			for range 1 + random.IntN(60) {
+				command := []string{"ZSCORE marked ", "ZREVAROUND marked ", "ONCE " + ids.Next() + " ZINCRBY marked 1 "}[random.IntN(3)] + name
+				if command[0] == 'O' {
+					scores[who]++
+				} else if command[1] == 'R' {
+					command += " 0"
+				}
+				score := strconv.Itoa(scores[who])
+				commands, wants = append(commands, command), append(wants, []string{"$" + strconv.Itoa(len(score)) + "\r\n", ","}[who]+score+"\r\n")
+			}
+			replaces := g.count("copy_marks_total") > marks+100
+			if replaces {
+				other.send("ZUNIONSTORE marked 1 marked")
+			}
+			u.send(commands...)
+			for i, want := range wants {
+				if got, err := u.replies.ReadRaw(); err != nil || !strings.HasSuffix(string(got), want) {
+					t.Fatalf("%s gave %q (%v), want %q", commands[i], got, err, want)
+				}
+			}
+			if replaces {
+				other.read()
+				replaced, marks = replaced+1, g.count("copy_marks_total")
+			}
+		}
 	})
 
 	t.Run("obey the user's permissions", func(t *testing.T) {

@@ -27,7 +27,8 @@ type handler struct {
 	walk     walk
 	// across has the blocks and commands that run atomically across slots.
 	across map[*conn.Call]*driver.Transaction
-	copies copyReader
+	// lanes has one for each copy that the connection has read lately.
+	lanes []*lane
 }
 
 func (g *gateway) newHandler(c *conn.Conn) conn.Handler {
@@ -37,9 +38,7 @@ func (g *gateway) newHandler(c *conn.Conn) conn.Handler {
 }
 
 func (g *gateway) openHandler(c *conn.Conn, loop transport.Loop) *handler {
-	h := &handler{gateway: g, conn: c, shard: g.shardOf(loop)}
-	h.copies.handler = h
-	return h
+	return &handler{gateway: g, conn: c, shard: g.shardOf(loop)}
 }
 
 // MustWait holds back what would leave the stream, within which alone order is kept, and what has no known partition.
@@ -110,7 +109,7 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 		op.Refuse("ERR BLOCKSTEP is for Tallow's own client; send MULTI and EXEC")
 	case h.goesInRounds(parsed):
 		h.runBlocking(op, parsed)
-	case h.copies.run(op, parsed, slot):
+	case h.runAtCopy(op, parsed, slot):
 	case !h.start(op, slot, sizeOf(parsed.Args), parsed.Writes()):
 	case op.Pass(parsed.Spec.Is(command.Brief)):
 		h.forward(op, parsed, h.relay(op))
@@ -153,7 +152,9 @@ func (h *handler) wait(op *conn.Call, send func(driver.Receiver)) {
 func (h *handler) Expire(op *conn.Call) bool {
 	isWalk := op == h.walk.op
 	switch {
-	case h.client == nil, h.copies.holds(op), isWalk && !h.client.SeesOutage():
+	case h.client == nil, isWalk && !h.client.SeesOutage():
+		return false
+	case op.Way() != 0 && h.expireAtCopy(op):
 		return false
 	case isWalk:
 		h.walk.stop()

@@ -28,7 +28,7 @@ type applier struct {
 }
 
 func (c *Copy) apply() {
-	a := &applier{Copy: c, reader: engine.NewCopyReader(), name: []byte(c.key)}
+	a := &applier{Copy: c, reader: engine.NewCopyReader(), name: []byte(c.Key)}
 	reviews := time.NewTicker(reviewInterval)
 	defer reviews.Stop()
 	defer a.close()
@@ -65,22 +65,35 @@ func (a *applier) takeQueue() {
 	batches := a.queue
 	a.queue, a.queuedBytes = a.spare, 0
 	a.mutex.Unlock()
+	setbacks := 0
 	for _, b := range batches {
-		if b.pull != nil {
-			a.note(a.board.Take(b.pull))
+		a.take(b)
+		if isSetback(b) {
+			setbacks++
 		}
-		if set := a.board.Set(); b.pull == nil || set == nil {
-			a.relay(b.reads...)
-		} else if len(b.reads) > 0 {
-			a.reader.Show(a.name, set, a.board.State())
-			a.answer(b.reads)
-			a.reader.Show(a.name, nil, a.board.State())
-		}
+	}
+	if setbacks > 0 {
+		a.mutex.Lock()
+		a.setbacks -= setbacks
+		a.mutex.Unlock()
 	}
 	a.spare = slices.Delete(batches, 0, len(batches))
 }
 
-func (a *applier) answer(reads []Read) {
+func (a *applier) take(b batch) {
+	if b.Pull != nil {
+		a.note(a.board.Take(b.Pull))
+	}
+	if set := a.board.Set(); b.Pull == nil || set == nil {
+		a.handBack(b.Reads...)
+	} else if len(b.Reads) > 0 {
+		a.reader.Show(a.name, set, a.board.State())
+		a.answer(b.Reads)
+		a.reader.Show(a.name, nil, a.board.State())
+	}
+}
+
+func (a *applier) answer(reads []Command) {
 	var requests [engine.CopyReadBatch]*call.Request
 	for some := range slices.Chunk(reads, len(requests)) {
 		for i, read := range some {
@@ -88,20 +101,20 @@ func (a *applier) answer(reads []Read) {
 		}
 		a.reader.Preview(requests[:len(some)])
 		for i, read := range some {
-			if read.Reader.IsDiverted() || !a.reader.Read(i, &read.Request.Reply) {
-				a.relay(read)
+			if read.Client.IsDiverted(read.Seat) || !a.reader.Read(i, &read.Request.Reply) {
+				a.handBack(read)
 				continue
 			}
 			a.keeper.counts.reads.Add(1)
 			read.Request.Trace.Enter(stages.Return)
-			read.Reader.Answered()
+			read.Client.Answered(read)
 			read.Request.Outcome, a.answered = call.Done, append(a.answered, read.Request)
 		}
 	}
 	a.finish()
 }
 
-// finish hands back a batch of reads at once, so that those of one connection share a packet.
+// finish returns a batch of reads at once, so that those of one connection share a packet.
 func (a *applier) finish() {
 	if len(a.answered) > 0 {
 		a.keeper.config.Finish(a.answered)
@@ -109,10 +122,10 @@ func (a *applier) finish() {
 	}
 }
 
-func (a *applier) relay(reads ...Read) {
+func (a *applier) handBack(reads ...Command) {
 	for _, read := range reads {
 		a.keeper.counts.relayed.Add(1)
-		read.Reader.Relay(read.Request)
+		read.Client.HandBack(read)
 	}
 }
 
@@ -120,10 +133,11 @@ func (a *applier) relay(reads ...Read) {
 func (a *applier) note(err error) {
 	if errors.Is(err, copies.ErrWrong) {
 		a.keeper.counts.wrong.Add(1)
-		a.keeper.config.Logger.Error("a copy is thrown away", "key", a.key, "error", err)
+		a.keeper.config.Logger.Error("a copy is thrown away", "key", a.Key, "error", err)
 	} else if err != nil {
-		a.keeper.config.Logger.Info("a copy must be filled again", "key", a.key, "reason", err)
+		a.keeper.config.Logger.Info("a copy must be filled again", "key", a.Key, "reason", err)
 	}
+	a.isSure.Store(a.board.IsSure())
 	if phase := a.board.Phase(); phase != a.currentPhase() {
 		a.phase.Store(uint32(phase))
 		if phase == copies.Exact {
@@ -133,19 +147,26 @@ func (a *applier) note(err error) {
 }
 
 func (a *applier) review() {
+	isRingOnly := a.wish.Load().RingOnly
+	isLeaving := !a.charge(a.board.Bytes()) || isRingOnly
+	if isRingOnly {
+		a.noRoom.Store(nil)
+	}
 	now := a.keeper.now()
 	a.mutex.Lock()
-	a.enqueue(nil, a.follower.Expire(now, nil))
+	a.enqueue(a.follower.Expire(now, nil))
 	if a.follower.Waited(now) >= copies.Patience {
 		a.isFollowing.Store(false)
 	}
 	a.reviewSource(now)
+	a.isLeaving = isLeaving
+	mayGo, isDropped := !a.follower.HasPromised(), a.isDropped
 	a.pullAndUnlock(now)
-	if a.wish.Load().RingOnly {
-		a.board.Clear()
-		a.noRoom.Store(nil)
-	}
-	if !a.charge(a.board.Bytes()) {
+	switch {
+	case mayGo && isDropped:
+		a.end()
+	case mayGo && isLeaving:
+		a.takeQueue()
 		a.board.Clear()
 	}
 }
@@ -173,17 +194,15 @@ func (a *applier) charge(members int64) (fits bool) {
 	return fits || members == 0
 }
 
-// close relays every read, in order, before any that comes later.
+// close answers the reads that it can, and hands back the rest.
 func (a *applier) close() {
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	a.isFollowing.Store(false)
-	for _, b := range a.queue {
-		a.relay(b.reads...)
-	}
-	a.relay(a.follower.ReleaseAll(nil)...)
-	a.queue, a.isClosed = nil, true
+	a.enqueue(a.follower.ReleaseAll(nil))
+	a.isClosed = true
 	a.timer.Stop()
+	a.mutex.Unlock()
+	a.takeQueue()
 	a.keeper.config.InUse.Add(-a.charged.Swap(0))
 	a.reader.Close()
 }

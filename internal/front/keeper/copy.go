@@ -12,37 +12,41 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
-// A Reader is a connection whose reads a copy takes. Each read ends with one call of Answered or Relay, from any goroutine, in the order of the reads.
-type Reader interface {
-	// Answered is told that a request has its neutral Reply. Config.Finish is given it soon after.
-	Answered()
-	// Relay must send a request to the primary.
-	Relay(request *call.Request)
-	// IsDiverted is that of its [copies.Lane].
-	IsDiverted() bool
-	// Link returns the client that sends its writes. A pull that goes with those needs no packets of its own.
+// A Client is one connection's side of a copy. Each of its commands ends with one call of Answered, HandBack or Wrote, from any goroutine.
+type Client interface {
+	// Answered is told that a read has its neutral Reply. Config.Finish is given it soon after.
+	Answered(read Command)
+	// HandBack must send a command to the primary.
+	HandBack(command Command)
+	// Forward must send a write with a Caller.
+	Forward(write Command, stream driver.Caller, done driver.Receiver)
+	// Wrote takes its outcome. It reports whether that has broken the stream.
+	Wrote(write Command, reply driver.Reply, err error) (hasFailed bool)
+	// IsDiverted and Place are those of its [copies.Lane].
+	IsDiverted(seat copies.Seat) bool
+	Place() *copies.Place
+	// Link returns the client that sends its other commands. A pull that goes with those needs no packets of its own.
 	Link() *driver.Client
 }
 
-// A Read is a request whose Payload is a command for which Find has returned the copy.
-type Read struct {
+// A Command is a request whose Payload is a read for which Find has returned the copy, or an update of its key under a request ID.
+type Command struct {
 	Request *call.Request
-	Reader  Reader
-	// IsPull says that it is ZCHANGES, with that Cursor.
-	IsPull bool
-	Cursor changes.Cursor
+	Client  Client
+	Seat    copies.Seat
+	// Sender and Note are the client's own.
+	Sender string
+	Note   any
+	// Pull is set if it is ZCHANGES.
+	Pull *changes.Cursor
 }
 
-// A batch is work for the applier: a pull and the reads that it covers, or without a pull, reads to relay.
-type batch struct {
-	pull  *changes.Pull
-	reads []Read
-}
+type batch = copies.Batch[Command]
 
 // A Copy is that of one key.
 type Copy struct {
 	keeper *Keeper
-	key    string
+	Key    string
 	// Number is unlike that of any other copy of its Keeper, and not 0.
 	Number uint32
 	life   context.Context
@@ -53,18 +57,19 @@ type Copy struct {
 	coldFor int
 
 	// isFollowing says that pulls are getting through. The applier sets the others.
-	isFollowing, hasBeenExact atomic.Bool
-	phase                     atomic.Uint32
-	charged                   atomic.Int64
-	noRoom                    atomic.Pointer[error]
+	isFollowing, hasBeenExact, isSure atomic.Bool
+	phase                             atomic.Uint32
+	charged                           atomic.Int64
+	noRoom                            atomic.Pointer[error]
 
 	wakeApplier chan struct{}
 	// tasks has what the tender wants done on the applier.
 	tasks chan func(*applier)
 
 	mutex    sync.Mutex
-	follower copies.Follower[Read]
+	follower copies.Follower[Command]
 	puller
+	writer
 	// queue keeps all reads in order, whatever becomes of them. Once isClosed, the applier has emptied it for good.
 	queue       []batch
 	queuedBytes int
@@ -75,7 +80,7 @@ type Copy struct {
 
 func (k *Keeper) startCopy(key string, wish Wish, pinned bool) *Copy {
 	c := &Copy{
-		keeper: k, key: key, Number: k.made,
+		keeper: k, Key: key, Number: k.made,
 		wakeApplier: make(chan struct{}, 1), tasks: make(chan func(*applier)),
 	}
 	c.life, c.end = context.WithCancel(k.life)
@@ -94,21 +99,21 @@ func (c *Copy) serves(pulls bool) bool {
 	return c.isFollowing.Load() && (pulls || c.currentPhase() == copies.Exact)
 }
 
-// Submit takes a read, which arrives with this call (F1). It never waits for long.
-func (c *Copy) Submit(read Read) {
-	read.Request.Trace.Enter(stages.Confirm)
+// Submit takes a read, which arrives with this call (F1), or a write. It never waits for long.
+func (c *Copy) Submit(command Command) {
 	now := c.keeper.now()
 	c.mutex.Lock()
-	if c.isClosed {
-		c.mutex.Unlock()
-		read.Reader.Relay(read.Request)
-		return
-	}
-	if c.follower.Arrive(read, now); !c.hasLeft.Load() {
-		c.follower.NoteUnsent()
-	}
-	if c.follower.UnderWay() == 0 { // replies on two links would not keep their order
-		c.primary = read.Reader.Link()
+	switch isWrite := command.Seat.Kind == copies.Write; {
+	case c.isClosed, isWrite && (!c.takesWrites(now) || command.Client.IsDiverted(command.Seat)):
+		command.Client.HandBack(command)
+	case isWrite:
+		c.write(command, now)
+	default:
+		command.Request.Trace.Enter(stages.Confirm)
+		c.follower.Arrive(command, command.Client.Place(), !c.hasLeft.Load(), now)
+		if !c.follower.IsPulling() { // replies on two links would not keep their order
+			c.primary = command.Client.Link()
+		}
 	}
 	c.pullAndUnlock(now)
 }
@@ -121,12 +126,19 @@ func wake(sleeper chan struct{}) {
 }
 
 // enqueue is for the holder of the mutex.
-func (c *Copy) enqueue(pull *changes.Pull, reads []Read) {
-	if pull == nil && len(reads) == 0 {
-		return
+func (c *Copy) enqueue(work []batch) {
+	for _, b := range work {
+		if b.Pull != nil {
+			c.queuedBytes += len(b.Pull.List)
+		}
+		if isSetback(b) {
+			c.setbacks++
+		}
 	}
-	if c.queue = append(c.queue, batch{pull, reads}); pull != nil {
-		c.queuedBytes += len(pull.List)
+	if c.queue = append(c.queue, work...); len(work) > 0 {
+		wake(c.wakeApplier)
 	}
-	wake(c.wakeApplier)
 }
+
+// isSetback reports whether a batch hands reads back, or is bound to.
+func isSetback(b batch) bool { return b.Pull == nil || b.Pull.Kind == changes.Lost }

@@ -160,7 +160,7 @@ func (k *Keeper) drop(key string) {
 		all := maps.Clone(k.all())
 		delete(all, key)
 		k.byKey.Store(&all)
-		c.end()
+		c.drop()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/copies"
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
@@ -62,23 +63,25 @@ func TestOnlyHotKeysAreCopiedAndOnlyWhileWarm(t *testing.T) {
 
 // A relayer fails a test for any read that a copy answers.
 type relayer struct {
+	Client
 	t       *testing.T
 	relayed chan *call.Request
 	link    *driver.Client
 }
 
-func (r relayer) Answered()                   { r.t.Error("a copy that is cut off has answered") }
-func (r relayer) Relay(request *call.Request) { r.relayed <- request }
-func (r relayer) Link() *driver.Client        { return r.link }
-func (relayer) IsDiverted() bool              { return false }
+func (r relayer) Answered(Command)          { r.t.Error("a copy that is cut off has answered") }
+func (r relayer) HandBack(c Command)        { r.relayed <- c.Request }
+func (r relayer) Link() *driver.Client      { return r.link }
+func (relayer) IsDiverted(copies.Seat) bool { return false }
+func (relayer) Place() *copies.Place        { return new(copies.Place) }
 
 func TestReadsAreRelayedInOrderWhenNoPullReturnsOrTheCopyEnds(t *testing.T) {
 	k, requests := cutOff(t), make([]call.Request, 200)
 	k.Keep("board", Wish{})
-	held, reader := k.all()["board"], relayer{t, make(chan *call.Request, len(requests)), k.cluster}
+	held, reader := k.all()["board"], relayer{nil, t, make(chan *call.Request, len(requests)), k.cluster}
 	for _, half := range [][]call.Request{requests[:100], requests[100:]} {
 		for i := range half {
-			if held.Submit(Read{Request: &half[i], Reader: reader}); &half[i] == &requests[150] {
+			if held.Submit(Command{Request: &half[i], Client: reader}); &half[i] == &requests[150] {
 				k.Drop("board")
 			}
 		}

@@ -35,7 +35,7 @@ type pager struct {
 
 func (p *pager) Ask(request changes.PageRequest) {
 	if p.asked = append(p.asked, request); p.link != nil {
-		p.link.askPage(p.copy.key, request, p.filler)
+		p.link.askPage(p.copy.Key, request, p.filler)
 	}
 }
 
@@ -85,7 +85,7 @@ func (p *pager) connect() error {
 
 // tryEach asks other copies, and then the backups. It reports whether one of those is serving another filler.
 func (p *pager) tryEach(withPrimary bool) (isBusy bool) {
-	replicas, source := p.copy.keeper.cluster.Replicas(p.copy.key), p.copy.wish.Load().Source
+	replicas, source := p.copy.keeper.cluster.Replicas(p.copy.Key), p.copy.wish.Load().Source
 	if len(replicas) > 1 && !withPrimary {
 		replicas = replicas[1:]
 	}
@@ -109,7 +109,7 @@ func (p *pager) somePeers() []string {
 	if all == nil {
 		return nil
 	}
-	peers := shuffled(all(p.copy.key))
+	peers := shuffled(all(p.copy.Key))
 	return peers[:min(len(peers), askedInRound)]
 }
 
@@ -126,13 +126,13 @@ func (p *pager) tryAt(address string, isReplica bool) (err error) {
 	if p.link, err = p.copy.dial(address, greeting); err != nil {
 		return err
 	}
-	p.link.askPage(p.copy.key, probe, p.filler)
+	p.link.askPage(p.copy.Key, probe, p.filler)
 	if _, err := p.link.takePage(); err != nil {
 		p.close()
 		return err
 	}
 	for _, request := range p.asked {
-		p.link.askPage(p.copy.key, request, p.filler)
+		p.link.askPage(p.copy.Key, request, p.filler)
 	}
 	return nil
 }

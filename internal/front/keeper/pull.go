@@ -35,26 +35,37 @@ type puller struct {
 	primary *driver.Client
 	// hasLeft is about the latest pull.
 	hasLeft *atomic.Bool
-	// isSending says that some goroutine is sending a pull, without the mutex. Only one may, so that pulls keep their order.
-	isSending bool
+	// outbox has what is to be sent. isSending says that some goroutine is doing so. Only one may, so that all keeps its order.
+	outbox, spareOutbox []letter
+	isSending           bool
 	// timer fires at wakeAt, unless that is zero.
 	timer  *time.Timer
 	wakeAt time.Duration
 
 	// source is nil unless it is connected, and awaited has the pulls that it has yet to answer.
-	source     *link
-	awaited    []changes.Ticket
-	isDialing  bool
-	dialAt     time.Duration
-	complaints rate.Sometimes
-	scratch    changes.List
+	source                     *link
+	awaited                    []changes.Ticket
+	isDialing                  bool
+	dialAt                     time.Duration
+	complaints, markComplaints rate.Sometimes
+	scratch                    changes.List
+	work                       []batch
+}
+
+// A letter is a write, or else a pull. That goes to source if there is one.
+type letter struct {
+	caller driver.Caller
+	write  *sentWrite
+	cursor changes.Cursor
+	isMark bool
+	source *link
 }
 
 func (c *Copy) startPulling() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.follower.Chain, c.primary, c.hasLeft = rand.Uint32(), c.keeper.cluster, new(atomic.Bool)
-	c.complaints.Interval = time.Minute
+	c.complaints.Interval, c.markComplaints.Interval = time.Minute, time.Minute
 	c.timer = time.AfterFunc(0, func() {
 		c.mutex.Lock()
 		c.wakeAt = 0
@@ -65,36 +76,60 @@ func (c *Copy) startPulling() {
 // pullAndUnlock ends every change to the follower. A timer can be a millisecond late, so each read and reply also tells the time.
 func (c *Copy) pullAndUnlock(now time.Duration) {
 	defer c.mutex.Unlock()
-	for !c.isSending && !c.isClosed && c.queuedBytes <= mostQueuedBytes {
-		switch due, isWanted := c.follower.Due(); {
-		case isWanted && due <= now:
-			c.send(c.follower.Pull(now))
-			continue
-		case isWanted && (c.wakeAt == 0 || due < c.wakeAt):
+	for !c.isSending {
+		switch due, isWanted := c.follower.Due(now); {
+		case !isWanted || c.isClosed || c.queuedBytes > mostQueuedBytes:
+		case due <= now:
+			c.post(c.follower.Pull(now))
+		case c.wakeAt == 0 || due < c.wakeAt:
 			c.wakeAt = due
 			c.timer.Reset(due - now)
 		}
-		return
+		letters := c.outbox
+		if len(letters) == 0 {
+			return
+		}
+		c.outbox, c.isSending = c.spareOutbox, true
+		c.mutex.Unlock() // the driver may run any callback
+		for i := range letters {
+			c.send(&letters[i])
+		}
+		c.mutex.Lock()
+		c.spareOutbox, c.isSending = slices.Delete(letters, 0, len(letters)), false
 	}
 }
 
-// send lets go of the mutex meanwhile, since the driver may run any callback.
-func (c *Copy) send(cursor changes.Cursor) {
-	source, primary, hasLeft := c.source, c.primary, new(atomic.Bool)
-	if c.isSending, c.hasLeft = true, hasLeft; source != nil {
-		c.awaited = append(c.awaited, cursor.Ticket)
-		hasLeft.Store(true)
+func (c *Copy) post(cursor changes.Cursor, isMark bool) {
+	pull := letter{cursor: cursor, isMark: isMark}
+	switch c.hasLeft = new(atomic.Bool); {
+	case isMark:
+		pull.caller = c.nextInStream().NoteLeaving(c.hasLeft)
+	case c.source != nil:
+		pull.source, c.awaited = c.source, append(c.awaited, cursor.Ticket)
+		c.hasLeft.Store(true)
+	default:
+		pull.caller = c.primary.NoteLeaving(c.hasLeft)
 	}
-	c.mutex.Unlock()
+	c.outbox = append(c.outbox, pull)
+}
+
+func (c *Copy) send(l *letter) {
+	if l.write != nil {
+		l.write.Client.Forward(l.write.Command, l.caller, l.write)
+		return
+	}
+	cursor := l.cursor
 	version, ticket := strconv.FormatUint(cursor.Version, 10), strconv.FormatUint(uint64(cursor.Ticket), 10)
-	if source != nil { // so few bytes are under way that this does not wait, and the reader meets any error too
-		_, _ = source.socket.Write(resp.AppendCommand(nil, command.ZChanges.Name, c.key, version, ticket))
-	} else {
-		done := func(reply driver.Reply, err error) { c.takeFromPrimary(cursor.Ticket, reply, err) }
-		primary.NoteLeaving(hasLeft).Send(context.Background(), driver.Callback(done), command.ZChanges.Name, c.key, version, ticket)
+	done := driver.Callback(func(reply driver.Reply, err error) { c.takeFromPrimary(cursor.Ticket, reply, err) })
+	switch {
+	case l.isMark:
+		c.keeper.counts.marks.Add(1)
+		l.caller.SendMark(done, c.Key, version, ticket)
+	case l.source != nil: // so few bytes are under way that this does not wait, and the reader meets any error too
+		_, _ = l.source.socket.Write(resp.AppendCommand(nil, command.ZChanges.Name, c.Key, version, ticket))
+	default:
+		l.caller.Send(context.Background(), done, command.ZChanges.Name, c.Key, version, ticket)
 	}
-	c.mutex.Lock()
-	c.isSending = false
 }
 
 func parsePull(reply driver.Reply, err error) (pull changes.Pull, _ error) {
@@ -115,7 +150,7 @@ func (c *Copy) takeFromPrimary(ticket changes.Ticket, reply driver.Reply, err er
 	if err == nil {
 		c.receive(ticket, &pull, now)
 	} else {
-		c.fail(ticket, err)
+		c.fail(ticket, err, now)
 	}
 	c.pullAndUnlock(now)
 }
@@ -153,7 +188,7 @@ func (c *Copy) follow(address string) {
 	if c.life.Err() == nil && c.wish.Load().Source == address {
 		c.dialAt = now + sourceRest
 		c.complaints.Do(func() {
-			c.keeper.config.Logger.Warn("a copy's source fails, so it pulls from the primary", "key", c.key, "source", address, "error", err)
+			c.keeper.config.Logger.Warn("a copy's source fails, so it pulls from the primary", "key", c.Key, "source", address, "error", err)
 		})
 	}
 	c.pullAndUnlock(now)
@@ -175,21 +210,23 @@ func (c *Copy) takeFromSource(source *link) error {
 var ErrNoSortedSet = errors.New("the key holds another type of value")
 
 func (c *Copy) receive(ticket changes.Ticket, pull *changes.Pull, now time.Duration) {
-	if c.isClosed {
-		return
-	}
 	c.keeper.counts.pulls.Add(1)
 	c.keeper.counts.pulledBytes.Add(int64(len(pull.List)))
-	reads, accepted := c.follower.Receive(ticket, pull, now, nil)
-	if !accepted {
+	work := c.follower.Receive(ticket, pull, now, c.work)
+	for i, b := range work {
+		work[i].Reads = slices.DeleteFunc(b.Reads, func(read Command) bool {
+			isPull := read.Pull != nil && b.Pull != nil && !read.Client.IsDiverted(read.Seat)
+			if read.Request.Trace.Enter(stages.Apply); isPull {
+				c.answerPull(read)
+			}
+			return isPull
+		})
+	}
+	if c.isClosed || len(work) == 0 {
 		return
 	}
-	c.enqueue(pull, slices.DeleteFunc(reads, func(read Read) bool {
-		if read.Request.Trace.Enter(stages.Apply); read.IsPull {
-			c.answerPull(read)
-		}
-		return read.IsPull
-	}))
+	c.enqueue(work)
+	c.work = slices.Delete(work, 0, len(work))
 	if isSound := c.follower.IsSound(); !isSound {
 		c.isFollowing.Store(false)
 		c.obstacle = ErrNoSortedSet
@@ -198,26 +235,27 @@ func (c *Copy) receive(ticket changes.Ticket, pull *changes.Pull, now time.Durat
 	}
 }
 
-func (c *Copy) fail(ticket changes.Ticket, err error) {
-	reads, counts := c.follower.Fail(ticket, nil)
-	if !counts {
+func (c *Copy) fail(ticket changes.Ticket, err error, now time.Duration) {
+	if c.enqueue(c.follower.Fail(ticket, now, nil)); c.follower.IsSound() {
+		c.markComplaints.Do(func() {
+			c.keeper.config.Logger.Info("updates wait for their connections' reads for a while", "key", c.Key, "reason", err)
+		})
 		return
 	}
 	c.isFollowing.Store(false)
-	c.enqueue(nil, reads)
 	if reply, isReply := errors.AsType[driver.Error](err); isReply && command.Error(reply).Refusal() == command.NotRefused {
 		c.obstacle = reply // as for the gateway's permissions, or the cluster's level
 	}
 }
 
 // answerPull follows F6. Such a pull needs no members, so it doesn't wait for the applier.
-func (c *Copy) answerPull(read Read) {
-	pull, reply := c.follower.Answer(c.scratch, read.Cursor), &read.Request.Reply
+func (c *Copy) answerPull(read Command) {
+	pull, reply := c.follower.Answer(c.scratch, *read.Pull), &read.Request.Reply
 	var room [64]byte
 	head := pull.AppendHead(room[:0])
 	reply.Body, c.scratch = append(append(resp.StartBulk(reply.Body, len(head)+len(pull.List)), head...), pull.List...), pull.List
 	c.keeper.counts.servedPulls.Add(1)
 	read.Request.Outcome = call.Done
-	read.Reader.Answered()
+	read.Client.Answered(read)
 	c.keeper.config.Finish([]*call.Request{read.Request})
 }

@@ -27,12 +27,12 @@ func (c *Copy) status() Status {
 		obstacle = *noRoom
 	}
 	return Status{
-		Key: c.key, Wish: wish, Phase: c.currentPhase(), Ready: ready, HasBeenReady: ready || c.hasBeenExact.Load(), Obstacle: obstacle,
+		Key: c.Key, Wish: wish, Phase: c.currentPhase(), Ready: ready, HasBeenReady: ready || c.hasBeenExact.Load(), Obstacle: obstacle,
 		Members: c.follower.State().Members, Bytes: c.charged.Load(),
 	}
 }
 
-type counters struct{ reads, relayed, bypassed, pulls, servedPulls, pulledBytes, fills, audits, wrong atomic.Int64 }
+type counters struct{ reads, relayed, bypassed, pulls, marks, servedPulls, pulledBytes, fills, audits, wrong atomic.Int64 }
 
 // NoteBypassed counts a read that goes to the primary, although Find has returned a copy.
 func (k *Keeper) NoteBypassed() { k.counts.bypassed.Add(1) }
@@ -61,6 +61,7 @@ func (k *Keeper) Counts() []Count {
 		{"copy_relayed_reads_total", "Reads that have waited for a copy, and then gone to the primary.", k.counts.relayed.Load()},
 		{"copy_bypassed_reads_total", "Reads that have gone to the primary past a ready copy, to keep their connection's order.", k.counts.bypassed.Load()},
 		{"copy_pulls_total", "Pulls of changes.", k.counts.pulls.Load()},
+		{"copy_marks_total", "Pulls that have gone through the log, so that updates need not wait for earlier reads.", k.counts.marks.Load()},
 		{"copy_served_pulls_total", "Pulls of other copies that have been answered here.", k.counts.servedPulls.Load()},
 		{"copy_pulled_bytes_total", "Bytes of changes that have been pulled.", k.counts.pulledBytes.Load()},
 		{"copy_fills_total", "Times that all members of a set have been read, or begun to be.", k.counts.fills.Load()},

@@ -79,7 +79,7 @@ func (t *tender) fill() {
 	})
 	took := t.keeper.now() - began
 	if t.fillAt = began + 3*took; err == nil {
-		t.keeper.config.Logger.Info("copied a sorted set", "key", t.key, "members", state.Members, "from", from, "took", took.Round(time.Millisecond))
+		t.keeper.config.Logger.Info("copied a sorted set", "key", t.Key, "members", state.Members, "from", from, "took", took.Round(time.Millisecond))
 	}
 }
 
@@ -108,7 +108,7 @@ func (t *tender) audit() {
 
 func (t *tender) fetchAudited(asked changes.PageRequest) (page changes.Page, err error) {
 	if t.replica == nil {
-		replicas := t.keeper.cluster.Replicas(t.key)
+		replicas := t.keeper.cluster.Replicas(t.Key)
 		if len(replicas) == 0 {
 			return page, errNoReplica
 		}
@@ -116,6 +116,6 @@ func (t *tender) fetchAudited(asked changes.PageRequest) (page changes.Page, err
 			return page, err
 		}
 	}
-	t.replica.askPage(t.key, asked, copies.Auditor)
+	t.replica.askPage(t.Key, asked, copies.Auditor)
 	return t.replica.takePage()
 }

@@ -110,6 +110,8 @@ func (p *Pipeline) Pass(c *Command, brief bool) bool {
 	c.traits |= routed
 	if !c.Write && !brief {
 		c.traits |= ReturnsData
+	} else if brief && c.way != 0 { // so is a short page at a copy
+		c.traits &^= ReturnsData
 	}
 	switch {
 	case c.Is(Message) && c.Since != c.Number:

@@ -16,8 +16,9 @@ type Way uint32
 // reaches it only after a stall of 0.1 s or more, so a primary that is merely slow gets none of its reads.
 const mostWaiting = 16
 
-// TakeWay has the latest command, which is a read of some partition, go some way. It reports false if the read must go to its partition.
+// TakeWay has the latest command, which is a read or an update of some partition, go some way. It reports false if it must go to its partition.
 // That is so where it would make a deep pipeline change ways again and again, since each change takes a round trip.
+// An update goes that way only if it need not wait for that.
 func (p *Pipeline) TakeWay(c *Command, partition clustermap.PartitionID, way Way) bool {
 	if p.mode != Ordered && c.Since != c.Number && !p.continuesRun(c, way) { // only its partition knows whether what it follows has been refused
 		return false
@@ -33,7 +34,7 @@ func (p *Pipeline) TakeWay(c *Command, partition clustermap.PartitionID, way Way
 		if earlier.way == way {
 			break
 		}
-		if isDeep {
+		if isDeep || c.Is(WriteWithID) {
 			return false
 		}
 	}

@@ -118,6 +118,8 @@ type Call struct {
 	Backups *Capacity
 	// Unapplied counts the entries that are ahead of it, while it is admitted.
 	Unapplied clustermap.Seq
+	// MayMeetNewValue says, while a mark is admitted, that one of those may replace its sorted set.
+	MayMeetNewValue bool
 	// HadRoom says that nothing was short as the write was admitted, and that it needed no more than the usual grant.
 	HadRoom bool
 	// DiskNeed is the grant that the write has needed at least, if it has exceeded one, and Stops how often it has.

@@ -147,8 +147,8 @@ func (c *Command) unwrap(args [][]byte) error {
 		case c.Spec == onceKeySpec:
 			return c.takeOnceKey()
 		case !c.Spec.Is(Wrapper):
-			mayLeadBlock := c.Spec.Is(Publishes) && !c.HasVersion && !c.Strict
-			if c.isWrapped() && c.Spec.Is(Local|PerPartition|CarriesStep|FeedsCopies) && !mayLeadBlock {
+			takesID := (c.Spec.Is(Publishes) || c.Spec == ZChanges) && !c.HasVersion && !c.Strict
+			if c.isWrapped() && c.Spec.Is(Local|PerPartition|CarriesStep|FeedsCopies) && !takesID {
 				return c.cannotWrap()
 			}
 			return nil

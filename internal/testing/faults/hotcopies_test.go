@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
@@ -46,7 +47,8 @@ func (r *rig) watchCopies() *copyWatch {
 	r.t.Cleanup(w.stop)
 	tasks.Go(func() { w.write(ctx) })
 	for _, gateway := range w.gateways {
-		tasks.Go(func() { w.read(ctx, gateway.Addr) })
+		tasks.Go(func() { w.read(ctx, gateway.Addr, w.readUntilError) })
+		tasks.Go(func() { w.read(ctx, gateway.Addr, w.alternateUntilError) })
 	}
 	w.awaitCopyReads()
 	return w
@@ -75,11 +77,11 @@ func (w *copyWatch) write(ctx context.Context) {
 	}
 }
 
-func (w *copyWatch) read(ctx context.Context, address string) {
+func (w *copyWatch) read(ctx context.Context, address string, untilError func(net.Conn)) {
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		if socket, err := w.dialGateway(address); err == nil {
 			stop := context.AfterFunc(ctx, func() { _ = socket.Close() })
-			w.readUntilError(socket)
+			untilError(socket)
 			stop()
 			_ = socket.Close()
 		}
@@ -108,6 +110,32 @@ func (w *copyWatch) readUntilError(socket net.Conn) {
 			return
 		}
 		w.raiseKnown(score)
+	}
+}
+
+// alternateUntilError pipelines updates and reads of a member of its own, so each reply must show just the updates before it.
+// There is always one pipeline under way, so that a fault meets reads that updates have passed.
+func (w *copyWatch) alternateUntilError(socket net.Conn) {
+	const pairs = 4
+	ids, replies := requestid.NewGenerator(), resp.NewReader(socket)
+	member, pipeline := ids.Next(), []byte(nil)
+	for sent, read := 0, 0; ; pipeline = pipeline[:0] {
+		sent += 2 * pairs
+		for range pairs {
+			pipeline = resp.AppendCommand(resp.AppendCommand(pipeline, "ONCE", ids.Next(), "ZINCRBY", copiedBoard, "1", member), "ZSCORE", copiedBoard, member)
+		}
+		_, _ = socket.Write(pipeline) // the read fails too
+		for ; read < sent-2*pairs; read++ {
+			reply, err := replies.ReadValue()
+			if err != nil || reply.Kind == resp.Error {
+				return
+			}
+			if want := strconv.Itoa(read/2 + 1); reply.Text() != want {
+				w.t.Errorf("reply %d of a connection to %s is %s, want %s", read, socket.RemoteAddr(), reply, want)
+				return
+			}
+		}
+		time.Sleep(2 * time.Millisecond)
 	}
 }
 
@@ -149,6 +177,7 @@ func (w *copyWatch) awaitCopyReads() {
 	for _, gateway := range w.gateways {
 		w.awaitMore(gateway, "copy_reads", 20)
 	}
+	w.awaitMore(w.gateways[0], "copy_marks", 20)
 }
 
 func (w *copyWatch) finish() {
