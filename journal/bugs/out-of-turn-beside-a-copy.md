@@ -1,8 +1,11 @@
-# A pipeline is refused behind a refusal that its client never saw
+# A pipeline was refused behind a refusal that its client never saw
 
-Open, and unexplained.
+**How it showed.** With 12 copies of `TestCopies` on two cores, "keep a connection's order" failed once in 24 runs.
+A `ZSCORE` and the seven commands after it got `TRYAGAIN an earlier request was refused`, although every earlier reply had been right. No answer was wrong, and it was never released.
 
-**How it showed.** With 12 copies of `TestCopies` on two cores, "keep a connection's order" failed once in 24 runs. The connection mixes writes with reads of a board of which its gateway has a copy.
-A `ZSCORE` and the seven commands checked after it got `TRYAGAIN an earlier request was refused`, although every earlier reply had been right. No answer was wrong.
+**Cause.** The copy had no part in it. A pipelined block across slots sends its Decide in the connection's stream, with later commands behind it. If the Decide waits too long, the coordinator gives that attempt up and makes another.
+The primary rightly refused the commands behind the first attempt, and the driver passed those refusals on. The block itself then succeeded. This was found by reading, and that one run was not traced.
 
-The processes were starved, and the controllers changed their leader at about that time. There was no failover. It is not known whether the copy has a part in this.
+**Fix.** Such a Decide leaves a placeholder in its stream. The refused commands wait behind it, and are sent again once the block has ended. They are given up only if the block fails (`keepPlaceOf` in `client/driver/place.go`).
+
+**Test.** `TestPipelinedMatchesKeepTheirOrder` has a Decide given up, and now requires that a pipeline's first refusal is not for an earlier one.

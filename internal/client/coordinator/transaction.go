@@ -71,7 +71,7 @@ type Message struct {
 	// Waits says that its node may hold it for a lock. It must hold up no other message meanwhile.
 	Waits bool
 	// IsInStream marks a Decide that must go behind the earlier commands of its pipeline, and before the later ones. If its answer
-	// is not [twophase.Answer.IsFinal], or it gets an error, those must be given up.
+	// is not [twophase.Answer.IsFinal], those must wait for the block's end, or be given up. They must be if it gets an error.
 	IsInStream bool
 
 	share *share

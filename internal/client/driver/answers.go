@@ -142,7 +142,7 @@ func (q *partitionQueue) succeed(r *request, reply Reply, err error) {
 		}
 	}
 	q.noteError(r, err)
-	if r.stream != noStream && r.isWithheldBy(err) || r.decides && !endsBlock(reply) {
+	if r.stream != noStream && r.isWithheldBy(err) || r.decides && !endsBlock(reply) && (err != nil || !q.keepPlaceOf(r)) {
 		q.abortFrom(r, errOutOfTurn, false)
 	}
 	q.remove(r)

@@ -21,6 +21,8 @@ type streamPlace struct {
 	waiting int
 	// followsOwnSlot says that an earlier request to one of the work's slots had not ended. It is final once the work starts.
 	followsOwnSlot bool
+	// hasEnded says that the work has, and hasFailed how.
+	hasEnded, hasFailed bool
 }
 
 func (t *Transaction) needsPlace() bool {
@@ -37,7 +39,7 @@ func (t *Transaction) takePlace(ctx context.Context, call *command.Call) {
 }
 
 func (t *Transaction) leavePlace(failed bool) {
-	if t.needsPlace() {
+	if t.needsPlace() || t.caller.onReady != nil {
 		t.place.leave(t.caller.client, failed)
 	}
 }
@@ -62,6 +64,26 @@ func (p *streamPlace) take(ctx context.Context, caller *Caller, keys iter.Seq[[]
 	p.holders, p.waiting = hadTurn, len(holders)
 	c.unlock()
 	c.submitAll(ctx, holders...)
+}
+
+// keepPlaceOf is for a Decide in a stream, whose block is to be tried again. Its node refuses the requests behind it.
+// Those are sent again once the block has ended. It reports false if they must be given up instead.
+func (q *partitionQueue) keepPlaceOf(decide *request) bool {
+	p, c := decide.place, q.client
+	if p.hasFailed || decide.abortCause != nil {
+		return false
+	}
+	if q.state == flowing {
+		q.state, q.round.rejected = draining, true
+	}
+	if !p.hasEnded {
+		r := newRequest()
+		r.kind, r.place, r.origin, r.slot, r.commands, r.access = placeholder, p, decide.origin, decide.slot, 1, logged
+		r.ctx, r.done, r.queue = decide.ctx, Callback(func(_ Reply, err error) { p.endHolder(c, r, err) }), q
+		p.holders = map[*request]bool{r: true}
+		q.requests.insertBefore(r, decide)
+	}
+	return true
 }
 
 // lookBack is told of a placeholder that has joined the queue of its partition.
@@ -98,6 +120,7 @@ func (p *streamPlace) endHolder(c *Client, r *request, err error) {
 func (p *streamPlace) leave(c *Client, failed bool) {
 	c.mu.Lock()
 	defer c.unlock()
+	p.hasEnded, p.hasFailed = true, failed
 	for r := range p.holders {
 		q := r.queue
 		switch {

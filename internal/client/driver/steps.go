@@ -79,7 +79,7 @@ func (h *host) Send(m *coordinator.Message) {
 		r.kind, r.access, r.idKind, r.bulk = ordinary, readsNoKey, noID, false
 	}
 	if m.IsInStream {
-		r.kind, r.origin, r.decides, r.bulk = ordinary, h.caller.origin, true, false
+		r.kind, r.origin, r.decides, r.bulk, r.place = ordinary, h.caller.origin, true, false, &h.place
 	}
 	if m.Kind == twophase.Finish {
 		h.caller.client.finishing.Add(1)

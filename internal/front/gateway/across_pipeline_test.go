@@ -72,6 +72,7 @@ func (s *season) insist(plays []play, meanwhile func()) {
 		s.send(slices.Insert(commands, 0, fmt.Sprint("TALLOW PIPELINE ", len(commands)))...)
 		meanwhile()
 		s.read()
+		isFirst := true
 		plays = slices.DeleteFunc(plays, func(p play) (hasRun bool) {
 			var got resp.Value
 			for range p.commands {
@@ -81,6 +82,10 @@ func (s *season) insist(plays []play, meanwhile func()) {
 			if hasRun && got.String() != p.want {
 				s.t.Errorf("%q got %s, want %s", p.commands, got, p.want)
 			}
+			if !hasRun && isFirst && got.Text() == command.ErrOutOfTurn.Error() {
+				s.t.Errorf("%q is refused behind no refusal", p.commands)
+			}
+			isFirst = isFirst && hasRun
 			return hasRun
 		})
 	}
