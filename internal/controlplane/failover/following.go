@@ -24,7 +24,7 @@ type StandbyNews struct {
 // Upkeep does for one partition what its leader would.
 type Upkeep struct {
 	Partition clustermap.PartitionID `cbor:"1,keyasint,omitempty"`
-	// InSync, if set, replaces the set. Arrived says that it is the whole target, and that each member holds the instant.
+	// InSync, if set, replaces the set. Arrived says that it is the whole target, and that most of it holds the instant.
 	InSync  []clustermap.Member `cbor:"2,keyasint,omitempty"`
 	Arrived bool                `cbor:"3,keyasint,omitempty"`
 	// Discard lists the replicas that are to be deleted, and Discarded those that have been.
@@ -77,12 +77,18 @@ func (e *edit) keepUp(u Upkeep) {
 		return
 	}
 	p := e.changePartition(u.Partition)
-	if p.InSync = u.InSync; e.Map.Quorum() < p.Quorum() || len(p.InSync) >= e.Map.Copies() {
-		p.ExtraQuorum = uint8(e.Map.Quorum() - 1)
-	}
+	p.InSync, p.ExtraQuorum = u.InSync, uint8(quorumWith(e.Map, p, u.InSync)-1)
 	if u.Arrived {
 		p.Replicas = slices.DeleteFunc(slices.Clone(p.Replicas), func(r clustermap.Replica) bool { return r.Leaving })
 	}
+}
+
+// quorumWith returns a Following partition's quorum with some set. It falls at once, and rises when all copies keep up.
+func quorumWith(m *clustermap.Map, p *clustermap.Partition, set []clustermap.Member) int {
+	if len(set) >= m.Copies() {
+		return m.Quorum()
+	}
+	return m.LeastQuorum(p)
 }
 
 // setDiscard also renames the copy, so that nothing that the node has said of the old one counts.

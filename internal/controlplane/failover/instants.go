@@ -226,27 +226,26 @@ func (d *Director) upkeep(p *clustermap.Partition, instant *clustermap.Cut) Upke
 	if p.Phase != clustermap.Following {
 		return u
 	}
-	set, arrived := d.keepingUp(p, instant)
-	if u.Arrived = arrived && p.Moving(); u.Arrived {
-		set = slices.DeleteFunc(set, func(member clustermap.Member) bool { return !slices.Contains(d.state.Goals[p.ID].Target, member.Node) })
+	set, target := d.keepingUp(p, instant), d.state.Goals[p.ID].Target
+	if u.Arrived = p.Moving() && d.hasArrived(p, set, instant); u.Arrived {
+		set = slices.DeleteFunc(set, func(member clustermap.Member) bool { return !slices.Contains(target, member.Node) })
 	} else {
 		u.Discard = d.nextToDiscard(p, instant)
 	}
-	if len(set) > 0 && (u.Arrived || !slices.Equal(set, p.InSync) || p.Quorum() > d.state.Map.Quorum()) {
+	if len(set) > 0 && (u.Arrived || !slices.Equal(set, p.InSync) || quorumWith(d.state.Map, p, set) != p.Quorum()) {
 		u.InSync = set
 	}
 	return u
 }
 
-// keepingUp returns the replicas that hold the instant, or have lately, and whether all that are to stay hold it now.
-func (d *Director) keepingUp(p *clustermap.Partition, instant *clustermap.Cut) (set []clustermap.Member, arrived bool) {
-	w, arrived := d.watch(p), true
+// keepingUp returns the replicas that hold the instant, or have lately.
+func (d *Director) keepingUp(p *clustermap.Partition, instant *clustermap.Cut) (set []clustermap.Member) {
+	w := d.watch(p)
 	for _, replica := range p.Replicas {
 		if h := d.holderOf(p, replica); h != nil && !replica.Discard && h.keepsUp(instant) {
 			h.keptUpAt, set = d.now, append(set, h.from)
 			continue
 		}
-		arrived = arrived && (replica.Leaving || broken.Rule("S4 a move ends before its target holds the instant"))
 		member, keptUpAt := d.state.Map.Node(replica.Node).Member(), w.since
 		if i := slices.IndexFunc(w.holders, func(h holder) bool { return h.from == member }); i >= 0 {
 			keptUpAt = w.holders[i].keptUpAt
@@ -255,7 +254,18 @@ func (d *Director) keepingUp(p *clustermap.Partition, instant *clustermap.Cut) (
 			set = append(set, member)
 		}
 	}
-	return set, arrived
+	return set
+}
+
+// hasArrived reports whether a move's whole target is in the set, and a majority of it holds the instant now (S4).
+// They need never all hold it at once, since it advances as soon as a majority does.
+func (d *Director) hasArrived(p *clustermap.Partition, set []clustermap.Member, instant *clustermap.Cut) bool {
+	target := d.state.Goals[p.ID].Target
+	if broken.Rule("S4 a move ends before its target holds the instant") {
+		return slices.ContainsFunc(target, func(node clustermap.NodeID) bool { return holdsNode(set, node) })
+	}
+	holders := d.machinesWhere(p, func(h *holder) bool { return slices.Contains(target, h.from.Node) && h.keepsUp(instant) })
+	return holders > d.state.Map.LeastQuorum(p) && !slices.ContainsFunc(target, func(node clustermap.NodeID) bool { return !holdsNode(set, node) })
 }
 
 // nextToDiscard returns the copies that can't go on, and are to be filled anew. Of those that hold the
