@@ -38,6 +38,9 @@ func (o Options) openCluster(ctx context.Context) (*cluster, error) {
 		if err != nil {
 			return nil, err
 		}
+		if found.Standby.Role == clustermap.Follows {
+			return nil, failover.CheckServes(found.Map)
+		}
 		return found, found.CheckCreated()
 	})
 	if err == nil {
