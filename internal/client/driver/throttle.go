@@ -44,9 +44,12 @@ type permit struct {
 
 	// isOpen says that its block is likely to have open shares.
 	isOpen bool
+	// onTurn, if set, is called when it has been taken.
+	onTurn func()
 
 	takenAt     instant
 	taken, left bool
+	hasHadTurn  bool
 	wasDelayed  bool // one of its steps has taken half as long as a slow one
 	timer       *time.Timer
 }
@@ -92,7 +95,9 @@ func (t *throttle) review(s *permit) {
 
 func (t *throttle) admit() {
 	for s, inTime := t.next(); s != nil; s, inTime = t.next() {
-		s.start(inTime)
+		if s.start(inTime); inTime && s.onTurn != nil {
+			s.onTurn()
+		}
 	}
 }
 
@@ -105,6 +110,7 @@ func (t *throttle) next() (_ *permit, inTime bool) {
 		if s.left {
 			continue
 		}
+		s.hasHadTurn = true
 		if s.taken = now() < s.deadline; s.taken {
 			t.held, s.takenAt = t.held+1, now()
 			s.timer = time.AfterFunc(longestPermit, func() { t.review(s) })
@@ -150,4 +156,22 @@ func (t *Transaction) start() {
 		}
 	}
 	t.caller.client.throttle.enter(&t.permit)
+}
+
+// AwaitStart reports whether a gateway's transaction waits for a permit. If so, it calls started once it has one.
+func (t *Transaction) AwaitStart(started func()) (waits bool) {
+	throttle := &t.caller.client.throttle
+	throttle.mu.Lock()
+	defer throttle.mu.Unlock()
+	if waits = !t.permit.hasHadTurn && !t.permit.left; waits {
+		t.permit.onTurn = started
+	}
+	return waits
+}
+
+// BlocksWaiting counts the blocks across slots that wait for a permit.
+func (c *Client) BlocksWaiting() int {
+	c.throttle.mu.Lock()
+	defer c.throttle.mu.Unlock()
+	return len(c.throttle.waiting)
 }

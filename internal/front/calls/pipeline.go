@@ -116,6 +116,22 @@ func (op *Call) TakeWay(partition clustermap.PartitionID, way pipeline.Way) bool
 // HoldBackLaterCommands makes the connection start nothing more until this call has its answer.
 func (op *Call) HoldBackLaterCommands() { op.line.pipe.SetBlocker(&op.Command) }
 
+// HoldBackUntil is HoldBackLaterCommands if await reports that the call waits. Any goroutine may end that sooner by calling resume.
+func (op *Call) HoldBackUntil(await func(resume func()) (waits bool)) {
+	ln, number := op.line, op.Number
+	resume := func() {
+		ln.Post(func() {
+			if ln.pipe.Blocker() == &op.Command && op.Number == number {
+				ln.pipe.SetBlocker(nil)
+				ln.Touch()
+			}
+		})
+	}
+	if await(resume) {
+		op.HoldBackLaterCommands()
+	}
+}
+
 // watchDeadlines keeps one timer running while the pipeline needs it. That is not stopped, so most requests set none.
 func (ln *Line) watchDeadlines() {
 	due, w := ln.pipe.Due(), ln.worker

@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/overload"
 	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
@@ -71,7 +72,7 @@ func (h *handler) runAtomically(op *conn.Call, payload, firstKey []byte) {
 	op.Slot = clustermap.SlotOf(firstKey)
 	spread, stream := h.spreadOf(call), h.stream.InTurn(op.Turn)
 	switch {
-	case h.shed(op, op.Slot, call.Writes), spread == nil && !op.Span(call.Writes), spread != nil && !op.Spread(spread):
+	case h.shed(op, op.Slot, call.Writes), h.shedStale(op), spread == nil && !op.Span(call.Writes), spread != nil && !op.Spread(spread):
 		return
 	case spread == nil:
 		op.HoldBackLaterCommands()
@@ -97,11 +98,23 @@ func (h *handler) runAtomically(op *conn.Call, payload, firstKey []byte) {
 	}
 }
 
+// shedStale refuses a block for overload, if it has lain unread for half its time while other connections' blocks wait too.
+func (h *handler) shedStale(op *conn.Call) bool {
+	isStale := !op.Patient && h.conn.Now()-op.SentAt() > h.client.Timeout()/2 && h.client.BlocksWaiting() >= overload.Several
+	if isStale {
+		op.Shed()
+	}
+	return isStale
+}
+
 var claims = [...]pipeline.Claim{
 	coordinator.NotReady: pipeline.NotReady, coordinator.NeedsClear: pipeline.NeedsClear, coordinator.InStream: pipeline.InOrder, coordinator.Alone: pipeline.Alone,
 }
 
+// waitForTurn leaves the connection's later input unread while the block can't start. A backlog then waits in the sockets, where it
+// costs nothing. In the gateway it would outlast its time, and each refusal would have the whole pipeline behind it sent and parsed again.
 func waitForTurn(op *conn.Call, transaction *driver.Transaction) {
+	op.HoldBackUntil(transaction.AwaitStart)
 	op.Claim = func(isClear, isAwaited bool) pipeline.Claim { return claims[transaction.TakeTurn(isClear, isAwaited)] }
 	op.Resume = func(refusal error) {
 		if refusal != nil {
