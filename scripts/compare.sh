@@ -17,6 +17,7 @@ SYSTEM is one of
 BENCH-ARGUMENTS go to `tallow bench` (default: search finale --full).
 A lone + separates several benchmarks, which then share one load.
 In place of one, the word restart stops all of Tallow's nodes and starts them again.
+The word stall pauses them all for 10 s, from 6 s into the next benchmark.
 
 options:
   --server-cores LIST      cores for all of the system's processes (0-7)
@@ -329,6 +330,9 @@ benchmark=()
 for argument in "$@" +; do
   if [[ $argument == + && ${benchmark[0]} == restart ]]; then
     restart_nodes
+    benchmark=()
+  elif [[ $argument == + && ${benchmark[0]} == stall ]]; then
+    { sleep 6 && kill -STOP "${pids[@]:3:nodes}" && sleep 10 && kill -CONT "${pids[@]:3:nodes}"; } &
     benchmark=()
   elif [[ $argument == + ]]; then
     [[ $system == tallow-gateway && ${benchmark[0]} != verify ]] && benchmark+=(--gateway "$gateway")

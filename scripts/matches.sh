@@ -7,6 +7,7 @@ usage() {
 usage: [VARIABLE=VALUE...] scripts/matches.sh 'FLAGS'... [-- OPTIONS OF compare.sh]
 
 Each FLAGS is one run of `tallow bench match`, and all share one load. The nodes and gateways share 22 cores.
+If FLAGS begins with the word stall, all nodes are paused for 10 s, a few seconds into that run.
 The report has a line for each run: each operation's rate, p50 and p99 in ms, and the cores that the store used.
 
   NODES     12
@@ -20,6 +21,7 @@ runs=() titles=()
 while (($# > 0)) && [[ $1 != -- ]]; do
   [[ $1 != -h && $1 != --help ]] || { usage && exit; }
   read -ra flags <<<"$1"
+  [[ ${flags[0]} != stall ]] || runs+=(stall +) flags=("${flags[@]:1}")
   runs+=(match "${flags[@]}" +) titles+=("$1")
   shift
 done

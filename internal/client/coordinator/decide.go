@@ -136,6 +136,9 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 	case hasUnseenCopy && strings.HasPrefix(message, "IDEXPIRED"): // the reply has been forgotten too
 		a.effect = undecided
 		a.answer(Result{Err: command.Error(message)})
+	case hasUnseenCopy && a.isInStream && !a.writes && !broken.Rule("G8 a read whose commit is forgotten is tried again"):
+		a.effect = undecided
+		a.retry(0) // which ends it in doubt
 	case a.followReferral(message):
 	case len(word.Reply) > 0 && a.finishesDue > 0 && slices.ContainsFunc(a.calls, publishesAtFinish):
 		a.withheld = word.Reply

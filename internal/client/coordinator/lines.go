@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -65,7 +66,8 @@ func (t *Transaction) weight() (weight int) {
 func (t *Transaction) mayRide() bool {
 	needsOwnID := t.givenID != nil || t.writes && !t.HidesOwnID
 	mayStopBlock := len(t.Watches) > 0 || t.PopsAgain
-	if t.Lines == nil || t.goesAlone || t.sparesPivot || needsOwnID || mayStopBlock {
+	isEarly := t.awaitsTurn && !broken.Rule("G8 a block joins a convoy before its turn")
+	if t.Lines == nil || isEarly || t.goesAlone || t.sparesPivot || needsOwnID || mayStopBlock {
 		return false
 	}
 	for i := range t.Commands {

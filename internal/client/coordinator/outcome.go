@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -27,7 +28,11 @@ const (
 // errAfterCommit is the cause of doubt where the coordinator would otherwise repeat a block that may have run.
 const errAfterCommit command.Error = "the block's reply was lost"
 
-func (t *Transaction) mayHaveWritten() bool { return t.writes && t.effect != unchanged }
+// mayHaveWritten counts a read that later commands of its pipeline have followed, since another attempt could see what they write.
+func (t *Transaction) mayHaveWritten() bool {
+	isFollowed := t.current != nil && t.current.isInStream && !broken.Rule("G8 a read is tried again behind the commands that followed it")
+	return (t.writes || isFollowed) && t.effect != unchanged
+}
 
 // answer ends the transaction. A failure becomes doubt if the block may have written, and so does any reply while that is undecided.
 func (t *Transaction) answer(result Result) {

@@ -12,7 +12,7 @@ import (
 // of those rounds had its keys locked or changed by the third. So all the replies hold for the instant of the pivot's.
 
 // mostPeeks is how often a transaction tries that. Keys that keep changing need locks, which give it a turn.
-// One whose shares will be open tries only once, since those turn no writer away either.
+// One whose shares will be open tries only once, since those turn no writer away either. In a pipeline it does not try at all, since they keep its place.
 const mostPeeks = 2
 
 // The rounds of an attempt that peeks.
@@ -23,7 +23,7 @@ const (
 )
 
 func (t *Transaction) mayPeek() bool {
-	if t.peeks >= mostPeeks || t.peeks > 0 && t.Opens() || t.isProgram || len(t.Watches) > 0 || len(t.contended) > 0 || t.convoy != nil {
+	if t.peeks >= mostPeeks || (t.peeks > 0 || t.awaitsTurn) && t.Opens() || t.isProgram || len(t.Watches) > 0 || len(t.contended) > 0 || t.convoy != nil {
 		return false
 	}
 	for i := range t.Commands {

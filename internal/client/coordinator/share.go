@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
@@ -142,7 +143,9 @@ func (a *attempt) begin() {
 	} else {
 		a.deal()
 		if a.mayPeek() && len(a.shares) <= twophase.MaxSlots {
-			a.peek()
+			if broken.Rule("G8 a block peeks before its turn") || !a.waitsForTurn(a.peek) {
+				a.peek()
+			}
 			return
 		}
 		canOpen := a.canOpen()

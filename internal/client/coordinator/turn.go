@@ -10,7 +10,7 @@ import (
 
 // A block in a pipeline opens its shares at once, and does nothing else until its turn has come in its first key's partition.
 // Its Decide then goes in the connection's own stream, so the commands and blocks behind it need not wait for its reply.
-// Anything else, such as a referral or a vote, waits until the block has that partition to itself (G8).
+// Anything else, such as a referral, a vote or a peek, waits until the block has that partition to itself (G8).
 
 // A Turn is how a block goes on, once the commands before it have been sent.
 type Turn uint8
@@ -33,18 +33,22 @@ type turns struct {
 	goOn  func()
 }
 
-// FitsPipeline reports whether a block that writes is likely to have open shares, and has nothing in its pivot's that could stop it.
-func FitsPipeline(c *command.Call) bool {
+// FitsPipeline reports whether a block can wait for a turn, and whether it is likely to have open shares.
+// It must be short, and all its commands fit for such shares, but for their guards.
+func FitsPipeline(c *command.Call) (fits, opens bool) {
 	const mostBytes = 256 << 10
-	if !c.IsBlock || len(c.Watches) > 0 || !c.HasEffect() || len(c.Identity) > mostBytes {
-		return false
+	if !c.IsBlock || len(c.Watches) > 0 || len(c.Identity) > mostBytes {
+		return false, false
 	}
-	for i := range c.Commands {
-		if cmd := &c.Commands[i]; !twophase.MayOpen(cmd) || cmd.SpansSlots() {
-			return false
+	isGuarded := false
+	for _, cmd := range c.Commands {
+		isGuarded = isGuarded || cmd.Strict || cmd.HasVersion
+		if cmd.Strict, cmd.HasVersion = false, false; !twophase.MayOpen(&cmd) || cmd.SpansSlots() {
+			return false, false
 		}
 	}
-	return (&Transaction{Request: Request{Commands: c.Commands}, pivotKey: c.Commands[0].Key}).Opens()
+	opens = (&Transaction{Request: Request{Commands: c.Commands}, pivotKey: c.Commands[0].Key}).Opens()
+	return !opens || !isGuarded, opens // nothing may stop a Decide that others follow at once
 }
 
 // waitsForTurn reports whether the attempt must, and then has it go on later.

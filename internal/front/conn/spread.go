@@ -2,7 +2,6 @@ package conn
 
 import (
 	"lanternfall.example/tallow/internal/front/pipeline"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -22,20 +21,20 @@ func (c *Conn) spreadOfBlock() *pipeline.Spread {
 
 var multiSpec = command.Lookup([]byte("multi"))
 
+// HasSpreads reports whether a spread block is under way.
+func (c *Conn) HasSpreads() bool { return c.pipe.HasSpreads() }
+
 // waitsForSpreads is waitsForEarlier for anything but a block across slots, while spread blocks are under way.
-// Only a command whose slot is known may pass them.
+// Only a command whose slot is known may start beside them.
 func (c *Conn) waitsForSpreads(parsed *command.Command, invalid error) bool {
-	transaction, key, hasKey := &c.session.Transaction, parsed.Key, parsed.HasKey && !parsed.Spec.Is(command.Local)
+	transaction, hasKey := &c.session.Transaction, parsed.HasKey && !parsed.Spec.Is(command.Local)
 	switch {
 	case invalid != nil:
 		hasKey = false
 	case parsed.Spec.Is(command.RunsBlock):
-		key, hasKey = transaction.Key()
+		_, hasKey = transaction.Key()
 	case transaction.Queues(parsed.Spec), parsed.Spec == multiSpec, parsed.Spec.Is(command.Stateless) && parsed.Spec.Is(command.TendsConnection):
 		return false
 	}
-	if !hasKey {
-		return c.pipe.Await(pipeline.ForReturns)
-	}
-	return c.pipe.AwaitSpreads(clustermap.SlotOf(key))
+	return !hasKey && c.pipe.Await(pipeline.ForReturns)
 }

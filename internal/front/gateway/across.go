@@ -43,21 +43,32 @@ func (h *handler) SpreadOf(block *command.Block) *pipeline.Spread {
 	return h.spreadOf(&call)
 }
 
+// spreadOf spreads a match, and other blocks only among matches. By themselves those gain more from peeks and convoys.
 func (h *handler) spreadOf(call *command.Call) *pipeline.Spread {
-	var taking command.Taking
-	for i := range call.Commands {
-		taking.Add(&call.Commands[i])
-	}
 	count := h.client.PartitionCount()
-	if count == 0 || h.conn.Tagged() || taking.Takes || taking.MayOutgrow || !coordinator.FitsPipeline(call) {
+	if count == 0 || h.conn.Tagged() {
 		return nil
 	}
-	spread := &pipeline.Spread{Slot: clustermap.SlotOf(call.Commands[0].Key), PartitionCount: count}
-	for key := range call.Keys() {
-		if slot := clustermap.SlotOf(key); slot != spread.Slot && !slices.Contains(spread.Others, slot.Partition(count)) {
-			spread.Others = append(spread.Others, slot.Partition(count))
+	fits, opens := coordinator.FitsPipeline(call)
+	if !fits {
+		return nil
+	}
+	spread := &pipeline.Spread{Slot: clustermap.SlotOf(call.Commands[0].Key), PartitionCount: count, Opens: opens}
+	var whole, home, others command.Taking
+	for i := range call.Commands {
+		cmd := &call.Commands[i]
+		whole.Add(cmd)
+		slot := clustermap.SlotOf(cmd.Key)
+		if slot == spread.Slot {
+			home.Add(cmd)
+		} else if others.Add(cmd); !slices.Contains(spread.Others, slot) {
+			spread.Others = append(spread.Others, slot)
 		}
 	}
+	if isMatch := opens && call.HasEffect() && !whole.MayOutgrow; whole.Takes || !isMatch && !h.conn.HasSpreads() {
+		return nil
+	}
+	spread.HomeReturnsData, spread.OthersReturnData = home.MayOutgrow, others.MayOutgrow
 	return spread
 }
 

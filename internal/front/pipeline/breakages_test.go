@@ -22,6 +22,10 @@ var breakages = []string{
 	"C4 later commands are not new",
 	"C4 TALLOW PIPELINE is ignored",
 	"C4 a first refusal is sent as it is",
+	"C4 a command passes a spread block",
+	"C4 a spread block passes a command",
+	"C4 a refusal holds back no spread block",
+	"C5 a write waits for no spread read",
 	"C5 a failed write stops no later push",
 	"C5 a push waits for nothing",
 	"C5 a write waits for no read",
@@ -33,7 +37,7 @@ func TestSimulatorNoticesEachBrokenRule(t *testing.T) {
 	for _, breakage := range breakages {
 		t.Run(breakage, func(t *testing.T) {
 			t.Parallel()
-			output := run([]string{breakage}, "-test.run=^Test(Seeds|WaysKeepOrder)$")
+			output := run([]string{breakage}, "-test.run=^Test(Seeds|WaysKeepOrder|SpreadBlocksKeepOrder)$")
 			if rule := breakage[1:2]; !strings.Contains(output, "rule "+rule) && !strings.Contains(output, "or "+rule) {
 				t.Errorf("no check of rule %s has failed:\n%s", rule, output)
 			}

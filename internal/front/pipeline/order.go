@@ -20,9 +20,10 @@ import (
 //	one that takes    ranges                                      a range that breaks off would lose all later replies
 //	a provisional pop commands to other partitions                its reply could be kept until its client has left
 //	any               commands of its partition on another way    see ways.go
+//	any               commands with which a spread block overlaps see spread.go
 //
 // The first two are counted in the partition's queue. For the others, the command looks back through the open commands.
-// A command that spans partitions is in no queue, so the whole connection waits instead: see Hold, and spread.go.
+// A command that spans partitions is in no queue, so the whole connection waits instead: see Hold.
 
 // A class is a set of kinds of command that others wait for. Its lowest bits stand for each [command.Stage].
 type class uint16
@@ -140,7 +141,9 @@ func (p *Pipeline) Pass(c *Command, brief bool) bool {
 	return c.state == Running
 }
 
-func (c *Command) mustHoldWrites() bool { return c.Is(ReturnsData|barsQueue) || c.Provisional }
+func (c *Command) mustHoldWrites() bool {
+	return c.Is(barsQueue) || c.Provisional || c.Is(ReturnsData) && (c.spread == nil || c.spread.HomeReturnsData)
+}
 
 func (q *queue) hold(c *Command) {
 	c.traits |= holdsWrites
@@ -221,6 +224,9 @@ func (p *Pipeline) isBlocked(c *Command) bool {
 	}
 	if c.blocker == nil && p.open.has(anyAside) {
 		c.blocker = p.findOtherWay(c)
+	}
+	if c.blocker == nil && p.HasSpreads() {
+		c.blocker = p.findOverlap(c)
 	}
 	if c.blocker != nil {
 		c.blocker.dependents = append(c.blocker.dependents, c.Partition)

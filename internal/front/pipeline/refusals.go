@@ -239,7 +239,10 @@ func (p *Pipeline) stopPartition(c *Command, refusal Refusal) {
 		p.noteRedirectedWrite(c, refusal)
 	}
 	if p.noteHoldsBack(c); !isRedirect { // behind a redirect they go on, to be redirected too
-		p.refuseLater(c, func(later *Command) bool { return c.Is(routed) && later.Partition == c.Partition || later.Is(Message) })
+		p.refuseLater(c, func(later *Command) bool {
+			reaches := later.spread.reaches(c.Partition) && !broken.Rule("C4 a refusal holds back no spread block")
+			return c.Is(routed) && (later.Partition == c.Partition || reaches) || later.Is(Message)
+		})
 	}
 }
 

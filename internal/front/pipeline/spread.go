@@ -3,12 +3,13 @@ package pipeline
 import (
 	"slices"
 
+	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// Most blocks across slots pause their connection. A spread one does not: it begins at once, and is Waiting in the queue of its
-// first key's partition until it is ready to commit there. It has no place in the queues of its other partitions, so a command that shares
-// one of those with it pauses the connection instead. Spread blocks with the same first slot keep their order in all of them (G8 in package twophase).
+// A spread block across slots does not pause its connection. It is Waiting in the queue of its first key's partition, its home,
+// until it is ready to commit there. That queue keeps the order of all that has the same first slot (G8 in package twophase).
+// It has no place in the queues of its other partitions. So where it shares one of those with a command, the later of the two waits for the earlier's end.
 
 // A Claim is a spread block's answer when its turn has come.
 type Claim uint8
@@ -25,36 +26,59 @@ const (
 
 // A Spread is where a block across slots acts.
 type Spread struct {
-	// Slot is that of its first key, and Others are the partitions of its other slots, of PartitionCount in all.
+	// Slot is that of its first key, and Others are the rest. The cluster has PartitionCount partitions.
 	Slot           clustermap.Slot
-	Others         []clustermap.PartitionID
+	Others         []clustermap.Slot
 	PartitionCount int
+	// Opens says that it holds its other slots' keys before its turn, as the other such blocks of its Slot may.
+	Opens bool
+	// HomeReturnsData and OthersReturnData say where it reads what a limit may withhold.
+	HomeReturnsData, OthersReturnData bool
 }
 
-func (s *Spread) has(partition clustermap.PartitionID) bool {
-	return slices.Contains(s.Others, partition) || s.Slot.Partition(s.PartitionCount) == partition
+// reaches reports whether one of its other slots is in a partition. A nil Spread has none.
+func (s *Spread) reaches(partition clustermap.PartitionID) bool {
+	return s != nil && slices.ContainsFunc(s.Others, func(slot clustermap.Slot) bool { return slot.Partition(s.PartitionCount) == partition })
+}
+
+// reachesAnyOf is reaches for all the partitions of a command.
+func (s *Spread) reachesAnyOf(c *Command) bool {
+	return s != nil && slices.ContainsFunc(s.Others, func(slot clustermap.Slot) bool {
+		partition := slot.Partition(s.PartitionCount)
+		return partition == c.Partition || c.spread.reaches(partition)
+	})
 }
 
 // HasSpreads reports whether a spread block is open.
 func (p *Pipeline) HasSpreads() bool { return len(p.spreads) > 0 }
 
-// AwaitSpreads reports whether the next command, which is for one slot, must wait for a spread block. The pipeline is then paused.
-func (p *Pipeline) AwaitSpreads(slot clustermap.Slot) bool {
-	for _, c := range slices.Backward(p.spreads) {
-		if c.state.isUnderWay() && slices.Contains(c.spread.Others, slot.Partition(c.spread.PartitionCount)) {
-			p.blocker = c
-			return true
+// findOverlap returns the latest command that c must wait for because one of the two is spread.
+func (p *Pipeline) findOverlap(c *Command) *Command {
+	for earlier := c.older; earlier != nil; earlier = earlier.older {
+		if earlier.Is(routed) && c.overlaps(earlier) {
+			return earlier
 		}
 	}
-	return false
+	return nil
 }
 
-// AwaitOverlap is AwaitSpreads for a spread block, which may have to wait for any command.
+func (c *Command) overlaps(earlier *Command) bool {
+	if c.Slot != earlier.Slot {
+		return earlier.spread.reachesAnyOf(c) && !broken.Rule("C4 a command passes a spread block") ||
+			c.spread.reaches(earlier.Partition) && !broken.Rule("C4 a spread block passes a command")
+	}
+	mayDestroy := c.Write && earlier.spread != nil && earlier.spread.OthersReturnData && !broken.Rule("C5 a write waits for no spread read")
+	return mayDestroy && earlier.spread.reachesAnyOf(c)
+}
+
+// AwaitOverlap reports whether the next command, which is a spread block, must not begin yet. The pipeline is then paused.
+// One that opens would otherwise hold keys for which an earlier command, and so its own turn, would have to wait.
 func (p *Pipeline) AwaitOverlap(next *Spread) bool {
+	isHeld := func(slot clustermap.Slot) bool { return next.Opens && slices.Contains(next.Others, slot) }
 	for c := range p.Started() {
-		overlaps := !c.Is(routed) || c.Is(spanning|part|Message) || slices.Contains(next.Others, c.Partition)
-		if c.spread != nil {
-			overlaps = c.Slot != next.Slot && (next.has(c.Partition) || slices.ContainsFunc(c.spread.Others, next.has))
+		overlaps := !c.Is(routed) || c.Is(spanning|part|Message) || isHeld(c.Slot)
+		if c.spread != nil && (c.Slot != next.Slot || !c.spread.Opens) {
+			overlaps = overlaps || slices.ContainsFunc(c.spread.Others, isHeld)
 		}
 		if overlaps {
 			p.blocker = c

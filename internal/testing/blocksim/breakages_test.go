@@ -48,6 +48,10 @@ var breakages = []string{
 	"G6 a share runs at the time of its Finish",
 	"G6 a Finish does not move its keys' time",
 	"G6 a call runs ahead at its own time",
+	"G8 a block peeks before its turn",
+	"G8 a block joins a convoy before its turn",
+	"G8 a read is tried again behind the commands that followed it",
+	"G8 a read whose commit is forgotten is tried again",
 	"C1 the riders of a convoy in doubt go on alone",
 	"C1 a rider is refused while its convoy goes on",
 	"C2 a call takes the reply of another",
@@ -74,6 +78,8 @@ func TestBrokenRulesAreCaught(t *testing.T) {
 			test := cmp.Or(map[byte]string{'T': "^TestSeeds$", 'C': "^TestCrowds$", 'G': "^TestMatches$"}[rule[0]], "^TestWorkers")
 			if strings.HasPrefix(rule, "T14") {
 				test = "^TestExpiry$"
+			} else if strings.HasPrefix(rule, "G8") {
+				test = "^TestBlocksInPipelines$"
 			} else if strings.HasPrefix(rule, "T15") {
 				test = "^TestReferralToAHotBoard$"
 			}

@@ -30,13 +30,17 @@ type gateway struct {
 	done func(coordinator.Result)
 	// committed says that one of its attempts has, and denied that its client has been told that none ever will.
 	committed, denied bool
+	// awaitsTurn says that earlier commands of its pipeline have yet to be sent, and isFollowed that later ones may have run.
+	awaitsTurn, isFollowed bool
 }
 
 const errTimedOut command.Error = "CLUSTERDOWN timed out"
 
 func (w *world) coordinate(op *operation, done func(coordinator.Result)) {
 	g := &gateway{world: w, process: w.nextProcess(), op: op, done: done}
-	transaction := coordinator.New(g, coordinator.Request{
+	var transaction *coordinator.Transaction
+	transaction = coordinator.New(g, coordinator.Request{
+		OnReady: g.joinPipeline(func() coordinator.Turn { return transaction.TakeTurn(true, w.IntN(4) > 0) }),
 		Watches: op.watches, Commands: op.commands, HidesOwnID: true, Lines: &g.lines, Crossings: &g.crossings, Boards: &g.boards, Interpreter: w.machine.interpret,
 	})
 	g.gateways, w.history.gateways[transaction] = append(g.gateways, g), g
@@ -48,6 +52,36 @@ func (w *world) coordinate(op *operation, done func(coordinator.Result)) {
 		})
 	}
 	w.history.transactions = append(w.history.transactions, transaction)
+}
+
+// joinPipeline returns nil unless the block is to wait for its turn.
+func (g *gateway) joinPipeline(takeTurn func() coordinator.Turn) (onReady func()) {
+	if !g.pipelines {
+		return nil
+	}
+	if g.awaitsTurn, _ = coordinator.FitsPipeline(&command.Call{IsBlock: true, Watches: g.op.watches, Commands: g.op.commands}); !g.awaitsTurn {
+		return nil
+	}
+	return func() {
+		g.After(g.upTo(3*time.Millisecond), func() {
+			waited := g.awaitsTurn
+			if g.awaitsTurn = false; takeTurn() == coordinator.NotReady {
+				g.awaitsTurn = waited
+			}
+		})
+	}
+}
+
+// checkTurn has a block take effect only in its place in the pipeline (G8).
+func (g *gateway) checkTurn(m *coordinator.Message) {
+	if m.Kind != twophase.Decide && m.Kind != twophase.Peek {
+		return
+	}
+	for _, transaction := range m.Transactions() {
+		if owner := g.history.gateways[transaction]; owner.awaitsTurn || owner.isFollowed {
+			g.fail("out of turn", "%v runs before the commands that precede it, or after those that follow it", owner.op)
+		}
+	}
 }
 
 func (w *world) nextProcess() *process {
@@ -106,7 +140,7 @@ func (g *gateway) Send(m *coordinator.Message) {
 	if _, err := g.machine.checker.Check(m.Payload, clustermap.SlotOf(m.Key)); err != nil {
 		g.fail("wrong step", "a node would answer %v", err)
 	}
-	if m.Kind == twophase.Decide {
+	if g.checkTurn(m); m.Kind == twophase.Decide {
 		g.history.deciding[string(m.Payload)] = m.Transactions()
 	}
 	if m.Kind == twophase.Peek {

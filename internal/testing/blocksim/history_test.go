@@ -94,7 +94,7 @@ func (h *history) observe(r *request, reply []byte) {
 
 // observeOrdered places a block with open shares, whose reply only its client will see.
 func (h *history) observeOrdered(r *request, g *gateway, answer twophase.Answer) {
-	g.committed = true
+	g.committed, g.isFollowed = true, g.isFollowed || r.Step.IsInStream
 	h.checkDenial(g)
 	if !slices.ContainsFunc(g.op.runs, func(other *run) bool { return bytes.Equal(other.attempt, r.Step.Attempt) }) {
 		h.checkFirstRun(g.op, nil)

@@ -38,8 +38,13 @@ func (w *world) drawAmidMatches(boards ...[]string) *operation {
 		op.isInOneSlot, op.keepsOrder = true, true
 		return op
 	case 5:
+		if w.pipelines && w.IntN(3) == 0 {
+			return w.newOperation(nil, w.fillAll("GET $w", "GET $w")...)
+		}
 		op := w.newOperation(id, w.fillAll("INCRBY $w $n", "INCRBY $w $n")...)
-		w.addGuard(op)
+		if !w.pipelines || w.IntN(2) == 0 {
+			w.addGuard(op)
+		}
 		return op
 	}
 	onBoard, onPlayer := "ZINCRBY", func() string { return pick(w, formsOfPlayers...) }
@@ -76,6 +81,13 @@ func amidMatches(w *world) {
 }
 
 func TestMatches(t *testing.T) { search(t, amidMatches) }
+
+func TestBlocksInPipelines(t *testing.T) {
+	search(t, func(w *world) {
+		w.pipelines = true
+		amidMatches(w)
+	})
+}
 
 // cut ends the world as a backup would find it: what is not applied is lost, the committed shares run, and the others are dropped.
 func (w *world) cut() {

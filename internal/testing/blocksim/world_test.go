@@ -39,6 +39,8 @@ type world struct {
 	busyClients       int
 	counts            map[string]int
 	tracing           bool
+	// pipelines has the blocks that can wait for a turn do so.
+	pipelines bool
 }
 
 type event struct {
