@@ -67,7 +67,7 @@ func (a *attempt) settleOpenness() (goesOn bool) {
 			opened++
 		}
 	}
-	if a.isOpen = opened > 0; !a.isOpen && a.awaitsTurn {
+	if a.isOpen = opened > 0; !a.isOpen && a.awaitsTurn && len(a.shares) > 1 {
 		a.Boards.votingUntil.Store(a.began.Add(time.Second).UnixMilli())
 	} else if !a.isOpen {
 		return true

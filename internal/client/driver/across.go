@@ -136,7 +136,7 @@ func (t *Transaction) handleNow(event func()) {
 func (t *Transaction) deliver(result *coordinator.Result) {
 	t.timer.Stop()
 	t.unwatch()
-	t.caller.client.throttle.leave(&t.permit, result.Err == nil)
+	t.caller.client.throttle.end(&t.permit, result.Err == nil)
 	reply, err := t.outcomeOf(result)
 	t.leavePlace(result.Err != nil || command.RefusalIn(result.Reply) != command.NotRefused)
 	t.done.Receive(reply, err)

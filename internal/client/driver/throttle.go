@@ -66,7 +66,7 @@ func (t *throttle) leave(s *permit, served bool) {
 	t.mu.Lock()
 	if s.taken {
 		s.timer.Stop()
-		if s.isOpen && now()-s.takenAt > slowBlock+6*t.fastest {
+		if t.isSlow(s) {
 			t.limit = max(t.limit-1, min(t.limit, leastOpenPermits))
 		} else if served && !s.wasDelayed && t.limit < 4*t.held {
 			t.limit = min(t.limit+1, mostPermits)
@@ -79,6 +79,21 @@ func (t *throttle) leave(s *permit, served bool) {
 	if freed {
 		t.admit()
 	}
+}
+
+func (t *throttle) isSlow(s *permit) bool {
+	return s.isOpen && s.takenAt != 0 && now()-s.takenAt > slowBlock+6*t.fastest
+}
+
+// end is leave for a block that has its outcome. Open ones mostly wait at keys, which no step's time shows. While they are served
+// slowly none makes way, or the limit would bound only how many start in each longestPermit.
+func (t *throttle) end(s *permit, served bool) {
+	t.mu.Lock()
+	if served && t.isSlow(s) {
+		t.slowUntil = max(t.slowUntil, now()+longestPermit)
+	}
+	t.mu.Unlock()
+	t.leave(s, served)
 }
 
 func (t *throttle) review(s *permit) {

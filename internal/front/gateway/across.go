@@ -3,7 +3,6 @@ package gateway
 import (
 	"slices"
 
-	"lanternfall.example/tallow/internal/base/overload"
 	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
@@ -83,7 +82,7 @@ func (h *handler) runAtomically(op *conn.Call, payload, firstKey []byte) {
 	op.Slot = clustermap.SlotOf(firstKey)
 	spread, stream := h.spreadOf(call), h.stream.InTurn(op.Turn)
 	switch {
-	case h.shed(op, op.Slot, call.Writes), h.shedStale(op), spread == nil && !op.Span(call.Writes), spread != nil && !op.Spread(spread):
+	case h.shed(op, op.Slot, call.Writes), spread == nil && !op.Span(call.Writes), spread != nil && (!op.Spread(spread) || h.shedStale(op)):
 		return
 	case spread == nil:
 		op.HoldBackLaterCommands()
@@ -111,7 +110,7 @@ func (h *handler) runAtomically(op *conn.Call, payload, firstKey []byte) {
 
 // shedStale refuses a block for overload, if it has lain unread for half its time while other connections' blocks wait too.
 func (h *handler) shedStale(op *conn.Call) bool {
-	isStale := !op.Patient && h.conn.Now()-op.SentAt() > h.client.Timeout()/2 && h.client.BlocksWaiting() >= overload.Several
+	isStale := !op.Patient && h.conn.Now()-op.SentAt() > h.client.Timeout()/2 && h.client.BlocksWaiting() > 0
 	if isStale {
 		op.Shed()
 	}

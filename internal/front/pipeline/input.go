@@ -67,6 +67,8 @@ type input struct {
 	causedAt, followedAt time.Duration
 	// drained is the last command of the latest drain, or of a declared pipeline that began in it. No later command follows that.
 	drained uint64
+	// isDrainDue says that a spread block has just been refused for overload.
+	isDrainDue bool
 }
 
 // A Backlog is the input that the owner has not dispatched.
@@ -135,6 +137,10 @@ func (p *Pipeline) BeforeSending(now time.Duration, heldBack bool) bool {
 		return true
 	}
 	backlog := p.owner.Backlog()
+	if p.isDrainDue && !backlog.IsEmpty && p.reading != draining {
+		p.beginDrain()
+	}
+	p.isDrainDue = false
 	if p.reading == draining {
 		isDone := backlog.IsEmpty && p.open.newest == nil
 		if !isDone && now < p.resumeAt && p.client == present {
@@ -167,8 +173,14 @@ func (p *Pipeline) AfterSending() {
 	if p.followedAt != p.now || p.arrival.sentAt-p.causedAt < longestChain {
 		return
 	}
-	goesOn := p.reading == behind || p.HasUnsentRefusal()
-	if goesOn && !broken.Rule("C4 a chain of refusals never ends") && p.mode == Ordered && p.client == present && p.blocker == nil && !p.declared.has(p.count+1) && p.owner.HasDelivered() {
+	if goesOn := p.reading == behind || p.HasUnsentRefusal(); goesOn && !broken.Rule("C4 a chain of refusals never ends") {
+		p.beginDrain()
+	}
+}
+
+// beginDrain does so if it may.
+func (p *Pipeline) beginDrain() {
+	if p.mode == Ordered && p.client == present && p.blocker == nil && !p.declared.has(p.count+1) && p.owner.HasDelivered() {
 		p.reading, p.resumeAt = draining, p.now+longestChain
 	}
 }

@@ -151,7 +151,7 @@ func (p *Pipeline) noteOutcome(c *Command) {
 	case command.Redirected:
 		refusal = Refusal{command.Redirected, c.Slot, c.MovedTo}
 	case command.Overloaded:
-		refusal.Kind = command.Overloaded
+		refusal.Kind, p.isDrainDue = command.Overloaded, p.isDrainDue || c.spread != nil
 	case command.OutOfTurn:
 		c.traits |= follower
 	default:
