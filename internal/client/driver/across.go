@@ -40,6 +40,8 @@ type Transaction struct {
 	unwatch  func() bool
 	eras     map[int]int64 // as of the last ID
 	hasEnded bool
+	// pivot is the slot of the latest Decide.
+	pivot clustermap.Slot
 }
 
 // InPipeline is for a gateway. Its block across slots then waits for [Transaction.TakeTurn], and calls onReady when that is worth another try.
@@ -56,6 +58,14 @@ func (t *Transaction) TakeTurn(isClear, isAwaited bool) (turn coordinator.Turn) 
 
 // Stop ends the transaction with a cause, unless it has committed.
 func (t *Transaction) Stop(cause error) { t.stop(cause, wordGrace) }
+
+// Cancel is Stop for a gateway, whose client has left.
+func (t *Transaction) Cancel(cause error) { t.cancel(cause, wordGrace) }
+
+func (t *Transaction) cancel(cause error, grace time.Duration) {
+	t.stop(cause, grace)
+	t.cancelDecision()
+}
 
 // ForwardAcross starts a call whose keys span slots, and keeps its memory. A gateway must itself keep it in order with the stream's other requests.
 func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.Call, scripts coordinator.Interpreter) *Transaction {
@@ -77,7 +87,7 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 
 	t.mu.Lock()
 	t.timer = time.AfterFunc(c.client.options.Timeout, t.timeOut)
-	t.unwatch = context.AfterFunc(ctx, func() { t.stop(ctx.Err(), 0) })
+	t.unwatch = context.AfterFunc(ctx, func() { t.cancel(ctx.Err(), 0) })
 	t.mu.Unlock()
 	switch {
 	case ctx.Err() != nil:

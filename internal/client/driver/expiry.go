@@ -160,7 +160,7 @@ func (c *conn) cancelOrExpire(r *request) {
 func (c Caller) ExpireTurns(slot clustermap.Slot, number uint64) {
 	c.client.mu.Lock()
 	defer c.client.unlock()
-	q := c.queueOfTurns(slot)
+	q := c.client.queueOf(c.stream, slot)
 	if q == nil {
 		return
 	}
@@ -204,14 +204,19 @@ func (q *partitionQueue) dropCancelledRequest(r *request, now instant) {
 
 // CancelTurn is for a gateway, whose client has left. The stream's request with that turn ends as if its context had.
 func (c Caller) CancelTurn(slot clustermap.Slot, number uint64) {
-	c.client.mu.Lock()
-	defer c.client.unlock()
-	q := c.queueOfTurns(slot)
+	c.client.cancelLatest(c.stream, slot, func(r *request) bool { return r.stream == c.stream && r.turn.Number == number })
+}
+
+// cancelLatest does so for the latest request that matches, in a stream's queue for a slot.
+func (c *Client) cancelLatest(stream streamID, slot clustermap.Slot, matches func(*request) bool) {
+	c.mu.Lock()
+	defer c.unlock()
+	q := c.queueOf(stream, slot)
 	if q == nil {
 		return
 	}
 	for r := q.requests.tail; r != nil; r = r.prev {
-		if r.stream == c.stream && r.turn.Number == number {
+		if matches(r) {
 			ctx, cancel := context.WithCancel(r.ctx)
 			cancel()
 			r.ctx, q.cancellable = ctx, true
@@ -222,12 +227,12 @@ func (c Caller) CancelTurn(slot clustermap.Slot, number uint64) {
 	}
 }
 
-// queueOfTurns returns the queue that has the stream's requests for a slot, or nil.
-func (c Caller) queueOfTurns(slot clustermap.Slot) *partitionQueue {
-	if routes := c.client.router.routes; routes != nil {
-		return c.client.queues[keyOfQueue(c.stream, routes.partition(slot))]
+// queueOf returns the queue that has a stream's requests for a slot, or nil.
+func (c *Client) queueOf(stream streamID, slot clustermap.Slot) *partitionQueue {
+	if routes := c.router.routes; routes != nil {
+		return c.queues[keyOfQueue(stream, routes.partition(slot))]
 	}
-	return c.client.queues[keyOfQueue(noStream, unrouted)]
+	return c.queues[keyOfQueue(noStream, unrouted)]
 }
 
 func (q *partitionQueue) timeoutError(r *request) error {

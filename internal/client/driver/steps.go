@@ -81,11 +81,30 @@ func (h *host) Send(m *coordinator.Message) {
 	if m.IsInStream {
 		r.kind, r.origin, r.decides, r.bulk, r.place = ordinary, h.caller.origin, true, false, &h.place
 	}
+	if m.Kind == twophase.Decide {
+		r.lateAt, h.pivot = h.caller.lateAt, m.Slot
+	}
 	if m.Kind == twophase.Finish {
 		h.caller.client.finishing.Add(1)
 	}
 	r.done = &sentStep{(*Transaction)(h), m, r}
 	h.outbox = append(h.outbox, r)
+}
+
+// cancelDecision is for a gateway's plain block, whose client has left. Its Decide is not sent again, and so can't start late.
+func (t *Transaction) cancelDecision() {
+	if t.caller.lateAt == 0 {
+		return
+	}
+	t.mu.Lock()
+	c, pivot := t.caller.client, t.pivot
+	t.mu.Unlock()
+	for _, stream := range [...]streamID{stepStream, bulkStream, backoffStream, t.caller.stream} {
+		c.cancelLatest(stream, pivot, func(r *request) bool {
+			sent, isStep := r.done.(*sentStep)
+			return isStep && sent.transaction == t && sent.message.Kind == twophase.Decide
+		})
+	}
 }
 
 // endsBlock reports whether the reply to a Decide lets the requests behind it go on. Otherwise they would pass the block's next attempt.

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,6 +64,28 @@ func TestGatewaysBlocksDoNotTakeTurnsBehindSlowCommits(t *testing.T) {
 		if time.Sleep(8 * longestPermit); len(started) != cap(started) {
 			t.Errorf("%d blocks of %d have started", len(started), cap(started))
 		}
+	})
+}
+
+func TestOpenBlocksKeepTheirPermitsWhileSuchBlocksAreServedSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := &throttle{limit: leastOpenPermits, cutAt: now(), slowUntil: now()}
+		var underWay atomic.Int32
+		for range 1000 {
+			s := &permit{deadline: now() + time.Hour, isOpen: true, isShared: true}
+			s.start = func(bool) {
+				underWay.Add(1)
+				time.AfterFunc(5*longestPermit/2+time.Duration(underWay.Load())*longestPermit/8, func() {
+					underWay.Add(-1)
+					gate.end(s, true)
+				})
+			}
+			gate.enter(s)
+		}
+		if time.Sleep(50 * longestPermit); underWay.Load() > 2*leastOpenPermits {
+			t.Errorf("%d blocks are under way, with a limit of %d", underWay.Load(), leastOpenPermits)
+		}
+		time.Sleep(time.Hour)
 	})
 }
 

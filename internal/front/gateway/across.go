@@ -80,7 +80,7 @@ func (h *handler) runAtomically(op *conn.Call, payload, firstKey []byte) {
 		return
 	}
 	op.Slot = clustermap.SlotOf(firstKey)
-	spread, stream := h.spreadOf(call), h.stream.InTurn(op.Turn)
+	spread, stream := h.spreadOf(call), h.limitStart(h.stream.InTurn(op.Turn), op)
 	switch {
 	case h.shed(op, op.Slot, call.Writes), spread == nil && !op.Span(call.Writes), spread != nil && (!op.Spread(spread) || h.shedStale(op)):
 		return

@@ -197,7 +197,7 @@ func (h *handler) popOf(op *conn.Call) *driver.ProvisionalPop {
 // Cancel implements calls.Forwarder.
 func (h *handler) Cancel(op *conn.Call) {
 	if transaction := h.across[op]; transaction != nil {
-		transaction.Stop(pipeline.ErrClientLeft)
+		transaction.Cancel(pipeline.ErrClientLeft)
 	} else if op.IsRouted() {
 		h.streamOf(op).CancelTurn(op.Slot, op.Number)
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -91,6 +92,54 @@ func TestFlushThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) {
 		close(resume)
 		awaitStruck(t, proxies, 2)
 		connect(t, address).script("APPEND k w => :2") // a write is logged behind a flush that has started
+	}
+}
+
+// The same for the decision of a block across slots. Other blocks of the gateway keep the sweeps from giving it up first.
+func TestDecisionThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	for name, command := range map[string]string{"trade": "SADD", "match": "ZADD", "stays": "ZADD"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var elsewhere []string
+			for i := 0; len(elsewhere) < 3; i++ {
+				if key := fmt.Sprint(name, i); cluster.Primary(key) != cluster.Primary(name) && (elsewhere == nil || cluster.Primary(key) == cluster.Primary(elsewhere[0])) {
+					elsewhere = append(elsewhere, key)
+				}
+			}
+			proxies := proxy.Start(t, cluster.Seeds())
+			address := start(t, Config{
+				Cluster: driver.Options{Seeds: cluster.Seeds(), Dial: proxy.Dialer(proxies.Addresses), Timeout: time.Hour, QuietAfter: time.Hour},
+				Clients: conn.Config{PlainWriteTimeout: time.Hour, Loops: 1},
+			})
+			u, other := connect(t, address), connect(t, address)
+			u.script("DEL " + name + " => :0")
+			resume, cancel := make(chan struct{}), &proxy.Fault{Marker: "CANCEL", Garbles: true, Times: 1}
+			proxies.Inject(proxy.Fault{Marker: "decisive", Stalls: time.Millisecond, Until: resume, Times: 1, Next: cancel})
+			u.send(inBlock(command+" "+name+" 1 decisive", "INCR "+elsewhere[0])...)
+			awaitStruck(t, proxies, 1)
+			if name != "stays" {
+				_ = u.socket.(*net.TCPConn).CloseWrite()
+			}
+			for began := time.Now(); time.Since(began) < call.LateWrite+300*time.Millisecond; {
+				block := inBlock("INCR "+elsewhere[1], "INCR "+elsewhere[2])
+				other.send(block...)
+				for range block {
+					other.read()
+				}
+			}
+			if name == "stays" {
+				close(resume)
+				if got := u.read().String() + u.read().String() + u.read().String() + u.read().String(); !strings.HasSuffix(got, "*[:1 :1]") {
+					t.Errorf("got %s", got)
+				}
+				return
+			}
+			_, _ = io.ReadAll(u.socket)
+			close(resume)
+			other.script("EXISTS "+elsewhere[0]+" => :0", "EXISTS "+name+" => :0") // the first waits for the lock, and so for the pivot's word
+		})
 	}
 }
 
