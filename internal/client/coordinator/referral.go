@@ -17,13 +17,13 @@ import (
 // The same commands in another order may get a referral of their own. So the record in the scope of all the block's keys
 // stays under the first ID, and is stored only with the block's outcome, where any order meets it (T10).
 //
-// After a failed watch, other commands may come under the ID and have no key in that slot. They store a referral back as the reply there,
+// After a failed watch or a refusal, other commands may come under the ID and have no key in that slot. They store a referral back as the reply there,
 // unless the block has one. So an ID's referrals form one chain, and only its end can have an outcome.
 
 // referralFormat starts with UNKNOWN, which is the truth for whoever can't follow it.
 const referralFormat = "UNKNOWN this block is decided under the request ID %s and the key %q"
 
-// anyCommands is the fingerprint of a watched block's referral. If the watch fails, the caller may keep its ID for other commands.
+// anyCommands is the fingerprint of a referral. If a watch or a refusal then stops its block, the caller may keep its ID for other commands.
 const anyCommands = 1
 
 // referrals is what a transaction knows of them.
@@ -41,9 +41,7 @@ type referrals struct {
 func (a *attempt) referTo(s *share) {
 	id := requestid.Successor(a.identity.ID, a.host.NewID(s.slot))
 	clear(a.identity.KeySet[:])
-	if len(a.Watches) > 0 || a.referredID != nil {
-		a.identity.Fingerprint = anyCommands
-	}
+	a.identity.Fingerprint = anyCommands
 	a.store(command.Error(fmt.Sprintf(referralFormat, id, s.key)))
 }
 

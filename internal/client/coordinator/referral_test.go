@@ -11,7 +11,6 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 const hotRefusal = "ERR put the board first"
@@ -143,12 +142,20 @@ func TestNoOtherCommandsFollowAReferredBlockThatRan(t *testing.T) {
 	}
 }
 
-func TestOpenBugAReferralOutlastsTheRefusalOfItsBlock(t *testing.T) {
+func TestOtherCommandsMayFollowAReferredBlockThatWasRefused(t *testing.T) {
 	var h boardSlots
 	h.run(t, "INCR wins; ZINCRBY board 1 m; ZINCRBY rival 1 m")
-	var symptom error
-	if reply := h.run(t, "INCR wins; INCR draws"); resp.IsError(reply) {
-		symptom = fmt.Errorf("nothing has run under the ID, and the reply is %q", reply)
+	if reply := h.run(t, "INCR wins; INCR draws"); resp.IsError(reply) || len(h.commits) != 1 {
+		t.Errorf("nothing had run under the ID, and the reply is %q, after the commits %+v", reply, h.commits)
 	}
-	knownbug.Expect(t, "N39", symptom)
+}
+
+func TestNoOtherCommandsFollowAnUnwatchedReferredBlockThatRan(t *testing.T) {
+	var h boardSlots
+	h.run(t, "INCR wins; ZINCRBY board 1 m")
+	for _, other := range []string{"INCR wins; INCR draws", "INCR wins; ZINCRBY board 2 m"} {
+		if reply := h.run(t, other); resp.ErrorMessage(reply) != "IDREUSED" || len(h.commits) != 1 {
+			t.Errorf("%s got %q, after the commits %+v", other, reply, h.commits)
+		}
+	}
 }
