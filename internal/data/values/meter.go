@@ -116,6 +116,12 @@ func (tx *Tx) Visit(count int) {
 	tx.Step(min(count, 1))
 }
 
+// IsPastVisitLimit reports whether the call has looked at more than its partition allows, as it can after LiftLimits.
+func (tx *Tx) IsPastVisitLimit() bool {
+	limit := tx.records.Settings.CallVisits
+	return limit != 0 && tx.meter.visits > limit
+}
+
 // VisitOne is Visit for one element, which counts for more if it is long.
 func (tx *Tx) VisitOne(size int) { tx.Visit(1 + size/kibibyte) }
 

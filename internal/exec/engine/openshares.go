@@ -65,9 +65,12 @@ func (x *execution) finishOpenShare(lock *twophase.Lock) (twophase.Outcome, erro
 	return twophase.Done, x.rememberOpenShare(id, lock.HoldsData)
 }
 
-const errReadOutgrown = "OOM this read's reply has grown past %d bytes while its block was under way; the block's other commands have run"
+const (
+	errReadOutgrown = "OOM this read's reply has grown past %d bytes while its block was under way; the block's other commands have run"
+	errReadTooLate  = "OOM this block's keys have grown while it was under way, and it has looked at too many elements for this read; its writes have run"
+)
 
-// runOpenShare refuses nothing, since the block has committed. Only a read can fail for its size.
+// runOpenShare refuses nothing, since the block has committed. Only a read can fail: for its size, or once the share has used up its visits.
 func (x *execution) runOpenShare(keep int64) {
 	limit := 2 * twophase.MaxVoteBytes
 	if keep > 0 {
@@ -79,8 +82,13 @@ func (x *execution) runOpenShare(keep int64) {
 	commands := x.call.Commands
 	replies := resp.AppendArray(make([]byte, 0, 128), len(commands))
 	for i := range x.commandsAhead(commands) {
+		mayFail := !commands[i].Spec.Is(command.Write | command.Brief)
+		if mayFail && x.tx.IsPastVisitLimit() {
+			replies = resp.AppendError(replies, errReadTooLate)
+			continue
+		}
 		x.out.Discard()
-		if x.out.Limit = 0; !commands[i].Spec.Is(command.Write | command.Brief) {
+		if x.out.Limit = 0; mayFail {
 			x.out.Limit = max(limit-len(replies), briefReplyBytes)
 		}
 		if x.dispatch(&commands[i]); x.out.OverLimit() {

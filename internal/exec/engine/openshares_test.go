@@ -90,3 +90,13 @@ func TestReadInAnOpenShareFailsAloneIfItHasOutgrownItsReply(t *testing.T) {
 	b.send(b.order(), nil, "done *[-OOM this read's reply has grown...")
 	n.expect("GET {banner}views", `"1"`)
 }
+
+func TestOpenShareStopsReadingOnceItHasUsedUpItsVisits(t *testing.T) {
+	n := newSteppingNode(t)
+	n.changeSettings(func(s *clustermap.Settings) { s.CallVisits = 1000 })
+	a := n.openAttempt("a", "RPUSH history"+strings.Repeat(" match", 600), "opened...")
+	b := n.openAttempt("b", strings.Repeat("LPOS history none; ", 3)+"LLEN history; RPUSH history last", "opened...")
+	a.send(a.order(), nil, "done...")
+	b.send(b.order(), nil, "done *[_ _ -OOM this block's keys have grown...")
+	n.expect("LLEN history", ":601")
+}
