@@ -47,10 +47,34 @@ func (s *season) score() play {
 	return play{[]string{"ONCE " + s.ids.Next() + " ZINCRBY board 1 m"}, fmt.Sprintf(`"%d"`, s.next("board"))}
 }
 
+// look is a block that reads some keys.
+func (s *season) look(keys ...string) play {
+	var commands, wanted []string
+	for _, key := range keys {
+		read, want := "GET "+key, fmt.Sprintf(`"%d"`, s.counts[key])
+		if key == "board" {
+			read = "ZSCORE board m"
+		}
+		if s.counts[key] == 0 {
+			want = "_"
+		}
+		commands, wanted = append(commands, read), append(wanted, want)
+	}
+	return play{inBlock(commands...), "*[" + strings.Join(wanted, " ") + "]"}
+}
+
 func (s *season) draw(count int) (plays []play) {
 	const players = 12
 	for range count {
-		switch wallet := fmt.Sprint("wallet", rand.N(players)); rand.N(8) {
+		switch wallet := fmt.Sprint("wallet", rand.N(players)); rand.N(11) {
+		case 8:
+			other := fmt.Sprint("wallet", rand.N(players))
+			trade := inBlock("ONCE "+s.ids.Next()+" STRICT INCR "+wallet, "STRICT INCR "+other)
+			plays = append(plays, play{trade, fmt.Sprintf("*[:%d :%d]", s.next(wallet), s.next(other))})
+		case 9:
+			plays = append(plays, s.look("board", wallet))
+		case 10:
+			plays = append(plays, s.look(fmt.Sprint("wallet", rand.N(players)), wallet))
 		case 0:
 			plays = append(plays, play{[]string{"ONCE " + s.ids.Next() + " INCR " + wallet}, fmt.Sprint(":", s.next(wallet))})
 		case 1, 2:
@@ -79,6 +103,9 @@ func (s *season) insist(plays []play, meanwhile func()) {
 				got = s.read()
 			}
 			hasRun = got.Kind != resp.Error || command.Error(strings.TrimPrefix(got.String(), "-")).Refusal() == command.NotRefused
+			if isLostRead := strings.HasPrefix(got.String(), "-UNKNOWN") && !strings.HasPrefix(p.commands[1%len(p.commands)], "ONCE"); isLostRead && len(p.commands) > 1 {
+				return true // later writes may have run
+			}
 			if hasRun && got.String() != p.want {
 				s.t.Errorf("%q got %s, want %s", p.commands, got, p.want)
 			}
