@@ -18,7 +18,8 @@ const (
 	longestSlowSpell = 2 * time.Second
 	// A block with open shares is slow if it takes slowBlock longer than twice its three steps could. Others wait for all such blocks
 	// that they find at a key, so half are to be quicker, as long as that leaves leastOpenPermits.
-	slowBlock, leastOpenPermits = 50 * time.Millisecond, 16
+	// A gateway has a throttle for each of its loops, which keeps only leastOfLoop.
+	slowBlock, leastOpenPermits, leastOfLoop = 50 * time.Millisecond, 16, 4
 	// Unless steps are slow, a block that takes longestPermit is waiting for a lock or a primary. It then makes way for others.
 	longestPermit = 100 * time.Millisecond
 )
@@ -67,7 +68,7 @@ func (t *throttle) leave(s *permit, served bool) {
 	if s.taken {
 		s.timer.Stop()
 		if t.isSlow(s) {
-			t.limit = max(t.limit-1, min(t.limit, leastOpenPermits))
+			t.limit = max(t.limit-1, min(t.limit, s.leastOpen()))
 		} else if served && !s.wasDelayed && t.limit < 4*t.held {
 			t.limit = min(t.limit+1, mostPermits)
 		}
@@ -79,6 +80,13 @@ func (t *throttle) leave(s *permit, served bool) {
 	if freed {
 		t.admit()
 	}
+}
+
+func (s *permit) leastOpen() int {
+	if s.isShared {
+		return leastOfLoop
+	}
+	return leastOpenPermits
 }
 
 func (t *throttle) isSlow(s *permit) bool {
@@ -98,7 +106,7 @@ func (t *throttle) end(s *permit, served bool) {
 
 func (t *throttle) review(s *permit) {
 	t.mu.Lock()
-	keepsPermit := s.taken && now() < t.slowUntil && (!s.isShared || t.limit > firstPermits)
+	keepsPermit := s.taken && now() < t.slowUntil && (!s.isShared || t.limit > firstPermits || s.isOpen && t.limit >= leastOfLoop)
 	if keepsPermit {
 		s.timer.Reset(longestPermit)
 	}

@@ -6,13 +6,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/testing/proxy"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -103,7 +106,8 @@ func (s *season) insist(plays []play, meanwhile func()) {
 				got = s.read()
 			}
 			hasRun = got.Kind != resp.Error || command.Error(strings.TrimPrefix(got.String(), "-")).Refusal() == command.NotRefused
-			if isLostRead := strings.HasPrefix(got.String(), "-UNKNOWN") && !strings.HasPrefix(p.commands[1%len(p.commands)], "ONCE"); isLostRead && len(p.commands) > 1 {
+			if onlyReads := !strings.Contains(strings.Join(p.commands, " "), "ONCE"); onlyReads && strings.HasPrefix(got.String(), "-UNKNOWN") {
+				isFirst = false
 				return true // later writes may have run
 			}
 			if hasRun && got.String() != p.want {
@@ -142,4 +146,33 @@ func TestPipelinedMatchesKeepTheirOrder(t *testing.T) {
 	s.insist([]play{s.match(0, 1), s.match(1), s.score()}, func() {})
 
 	s.insist(s.draw(300), cluster.Primary("board").Kill)
+}
+
+// While no match can end, only those start for which others make way. The rest of the pipeline must not even be parsed.
+func TestBacklogOfMatchesIsLeftUnread(t *testing.T) {
+	t.Parallel()
+	const matches, commandsInMatch, startsAtOnce, makesWayAfter = 200, 4, 4, 100 * time.Millisecond
+	cluster := testcluster.Start(t, testcluster.Options{})
+	proxies := proxy.Start(t, cluster.Seeds())
+	address, totals := startObserved(t, Config{
+		Cluster: driver.Options{Seeds: cluster.Seeds(), Dial: proxy.Dialer(proxies.Addresses), Timeout: time.Hour, QuietAfter: time.Hour},
+		Clients: conn.Config{PlainWriteTimeout: time.Hour},
+	})
+	s := &season{connect(t, address), requestid.NewGenerator(), map[string]int{}}
+	s.awaitValue("board", "_")
+	var plays []play
+	for player := range matches {
+		plays = append(plays, s.match(player))
+	}
+	resume, before, began := make(chan struct{}), totals().Commands, time.Now()
+	proxies.Inject(proxy.Fault{Marker: twophase.Command, Stalls: time.Millisecond, Until: resume, Times: len(cluster.Seeds())})
+	s.insist(plays, func() {
+		awaitStruck(t, proxies, 1)
+		time.Sleep(makesWayAfter)
+		parsed := int(totals().Commands-before) / commandsInMatch
+		if most := 1 + startsAtOnce*int(1+time.Since(began)/makesWayAfter); parsed > most {
+			t.Errorf("%d matches have been parsed, and at most %d can have started or be next", parsed, most)
+		}
+		close(resume)
+	})
 }

@@ -190,3 +190,21 @@ func TestSpreadBlocksKeepOrder(t *testing.T) {
 		t.Error("no block has run while a reading one of its board was under way")
 	}
 }
+
+func (*league) Backlog() Backlog   { return Backlog{End: 1} }
+func (*league) HasDelivered() bool { return true }
+
+func TestInputBehindASpreadBlockThatIsShedIsDrainedAtOnce(t *testing.T) {
+	for outcome, drains := range map[command.Refusal]bool{command.Overloaded: true, command.Unavailable: false} {
+		l, c := new(league), new(Command)
+		l.pipe.Init(l, time.Hour)
+		l.pipe.Arrive(1, 1, false)
+		l.pipe.Add(c, 1)
+		l.pipe.AdmitSpread(c, &Spread{PartitionCount: spreadPartitions})
+		l.pipe.Settle(c, outcome, 1)
+		l.pipe.Answer(c, false)
+		if sends := l.pipe.BeforeSending(1, true); sends == drains || l.pipe.IsDraining() != drains {
+			t.Errorf("after the refusal %d, replies may leave: %t", outcome, sends)
+		}
+	}
+}

@@ -53,7 +53,7 @@
 // T1 to T13 and T15 hold for it, but for T2's calls that run ahead. G6 takes the place of T3 and T14.
 //
 //   - G1: Open shares of one pivot may hold a key together. All other locks exclude each other, and a Decide passes none (records.go).
-//     The Prepare is tried against the limits. The Finish has none, but that a read fails if its reply has outgrown them.
+//     The Prepare is tried against the limits. The Finish has none, but that a read fails if its reply or its share has outgrown them.
 //   - G2: A share's predecessor is that of the pivot's latest earlier commit record with an open share in the same slot. The pivot
 //     tells it with its word, and every Finish carries it. Shares that only read are in the commit record too (open.go).
 //   - G3: A share runs only when its predecessor has gone. Until then its Finish waits at the gate, and the predecessor is swept
@@ -70,7 +70,8 @@
 //   - G7: Of several hot boards, the largest is the pivot, and open shares hold the others (client/coordinator/boards.go).
 //   - G8: A block in a gateway's pipeline opens its shares at once. Its Decide goes behind the connection's earlier commands to that
 //     partition, and stops the log unless it commits, so that later ones are refused. Any other way to its end waits until
-//     the earlier ones have returned, and holds up the later (client/coordinator/turn.go, front/pipeline/spread.go).
+//     the earlier ones have returned, and holds up the later. So do a block's votes and peeks. One that only reads is not tried again once
+//     later commands may have followed its commit (client/coordinator/turn.go, front/pipeline/spread.go).
 //   - G9: A script across slots that comes to a hot pivot ends there: the Decide runs it again, with the other slots' votes for its
 //     first replies, and refuses the block if it then leaves the slot. A union or intersection ends there on scratch keys (ending.go).
 //
