@@ -26,7 +26,7 @@ const (
 	// leaseRenewal is how often the source's backups are asked to keep their logs, in case one of them comes to lead.
 	leaseRenewal = 2 * time.Second
 	// mostBases are fetched at a time. Most are small, and cost only their round trips.
-	mostBases = 8
+	mostBases = 16
 	// basePause follows a base that failed.
 	basePause = 500 * time.Millisecond
 )

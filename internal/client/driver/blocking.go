@@ -282,6 +282,9 @@ func mayPass(err error) bool {
 		return false
 	}
 	reply, _ := err.(Error) //nolint:errorlint // Replies are never wrapped.
+	if clustermap.IsForAnotherCluster(string(reply)) { // or a worker would wait for ever in the wrong region
+		return false
+	}
 	refusal := reply.refusal()
 	return refusal.InvitesRetry() || refusal == command.Redirected || errors.Is(err, ErrUnknown) || errors.As(err, new(duplex.LostError))
 }

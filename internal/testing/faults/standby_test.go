@@ -364,9 +364,14 @@ func TestSwitchThereAndBackLosesAndCopiesNothing(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+		popped := make(chan error)
+		go func() { _, err := from.client.Do(ctx, "BLPOP", "jobs", 0); popped <- err }()
 		to.MustRun("standby", "promote")
 		s.region.Store(to.client)
-		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+		if err := <-popped; err == nil || ctx.Err() != nil {
+			t.Errorf("a worker at the old source is left waiting: %v", err)
+		}
 		if _, err := news.Receive(ctx); err == nil || ctx.Err() != nil {
 			t.Errorf("a subscriber at the old source is left waiting: %v", err)
 		}
