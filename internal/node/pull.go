@@ -228,14 +228,14 @@ func (p *puller) pullBase(ctx context.Context, links *tap.Links, id clustermap.P
 	}()
 	var staged *engine.Staged
 	request := transfer.Request{Verb: transfer.VerbBase, Partition: id, Reader: p.follower.Reader, Hold: archiveLease}
-	_, err := links.Exchange(ctx, p, m.Node(m.Partitions[id].Leader.Node).PeerAddr, request, func(stream io.Reader) (err error) {
+	reply, err := links.Exchange(ctx, p, m.Node(m.Partitions[id].Leader.Node).PeerAddr, request, func(stream io.Reader) (err error) {
 		staged, err = n.engine.Stage(id, stream)
 		return err
 	})
 	if err == nil {
 		err = p.offer(id, staged)
 	}
-	if err != nil && ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil && reply.Outcome != transfer.Busy {
 		links.Close()
 		p.complain(ctx, "cannot copy a partition from the source", err)
 	}

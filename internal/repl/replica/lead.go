@@ -164,7 +164,7 @@ func (r *Replica) durable(quorum int, counts func(*follower) bool) clustermap.Se
 
 func (r *Replica) stepLeader() {
 	l := r.lead
-	if l.settings != r.wantedSettings() && !r.Draining() {
+	if l.settings != r.wantedSettings() && !l.handover.draining && !l.yielded {
 		r.proposeSettings()
 	}
 	if l.releases.areTold {

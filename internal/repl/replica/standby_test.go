@@ -205,6 +205,14 @@ func TestOnlyAPrimaryThatHasYieldedIsInTheCutOfASwitch(t *testing.T) {
 	if r.Yield(); !r.IsIdle() || r.MayPropose() || len(h.Ends().Positions()) != 1 {
 		t.Fatal("a primary that has yielded may log more, or has no part in the cut")
 	}
+	end := r.End()
+	h.settings.CallVisits++
+	if r.Replicate(); r.End() != end {
+		t.Fatal("a primary that has yielded logs new settings")
+	}
+	if setRole(clustermap.Replaced); !r.MayPropose() {
+		t.Fatal("a primary of a replaced cluster can't serve a backup")
+	}
 	if setRole(clustermap.Serves); !r.Serving() || !r.MayPropose() {
 		t.Error("it does not serve once the switch is called off")
 	}
