@@ -90,11 +90,12 @@ func WithEveryNode(ctx context.Context, c Cluster, work func(context.Context, cl
 }
 
 func (f *Follower) followNode(ctx context.Context, id clustermap.NodeID, link *Links) error {
-	for renewedAt := (time.Time{}); ctx.Err() == nil; {
+	var renewedAt time.Time
+	for renewed := 0; ctx.Err() == nil; {
 		m, due, hurry := f.cluster.Map(), time.After(pollInterval), *f.hurry.Load()
 		after := PositionsOn(m, id, f.wanted)
-		if time.Since(renewedAt) >= f.Renewal {
-			renewedAt = time.Now()
+		if time.Since(renewedAt) >= f.Renewal || len(after) != renewed { // a sink that has opened needs its leases at once
+			renewedAt, renewed = time.Now(), len(after)
 		} else {
 			after = slices.DeleteFunc(after, func(at clustermap.LogPosition) bool { return m.Partitions[at.Partition].Leader.Node != id })
 		}
@@ -104,6 +105,8 @@ func (f *Follower) followNode(ctx context.Context, id clustermap.NodeID, link *L
 		}
 		if IsFinal(err) {
 			return err
+		} else if err != nil {
+			renewed = 0
 		}
 		select {
 		case <-ctx.Done():
