@@ -282,7 +282,8 @@ func mayPass(err error) bool {
 		return false
 	}
 	reply, _ := err.(Error) //nolint:errorlint // Replies are never wrapped.
-	if clustermap.IsForAnotherCluster(string(reply)) { // or a worker would wait for ever in the wrong region
+	// A worker must not wait for ever in the wrong region.
+	if clustermap.IsForAnotherCluster(string(reply)) {
 		return false
 	}
 	refusal := reply.refusal()
