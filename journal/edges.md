@@ -9,7 +9,7 @@ One small machine takes about 105,000 packets a second, and a request with its r
 | question | chosen | rejected, and why |
 | --- | --- | --- |
 | What serves the slot at an edge | The gateway's own handler and driver, behind the node's connections | A second port with a whole gateway: a client would have to be told of it, and it would follow users and scripts a second time |
-| Slot or partition | Clients are sent to an edge for the slot, and it relays the whole partition | Only the slot: a connection's order is kept by partition, and would have two paths. The whole partition in `CLUSTER SLOTS`: a primary that leads nothing else would vanish from the list, and `SCAN` would miss its keys |
+| Slot or partition | Clients are sent to an edge for the whole partition. A primary that leads nothing else keeps one slot, or `SCAN` would miss its keys | Only the slot, as at first: order is kept by partition, and [had two paths](bugs/order-beside-a-hot-slot.md) |
 | How an edge logs in | A one-time ticket and the certificate, from the peer port | The default user, which an operator may have turned off. Carrying the requests on the peer port, whose frames the event loops can't read |
 | No circles | Tallow's own client is never redirected to an edge, and is relayed only on a connection that asked for it. An edge serves before it is shown, and after | A count of hops in each request, which stock clients can't carry |
 | The Go client | It asks for its edge and spare every 2 s, in a packet that it sends anyway, and has one more connection | A new format of the routes, which release 0.4 refuses. `MOVED`, which it would take for a new primary. Its main connection, whose calls would change path under way |
@@ -45,6 +45,5 @@ A node is taken to be comfortable with 15,000 of those for each core, and a mach
 - Only the keys that the map lists, four at most, are pulled through other edges. An edge pulls any other hot key of the slot from the primary.
 - An edge that holds the partition has the board twice.
 - The simulator plays the controllers' side, and found that an edge which became primary before it opened stayed listed. Relaying is tested only with real processes.
-- A cluster client [keeps no order](bugs/order-beside-a-hot-slot.md) between a hot slot and the rest of its partition.
-- While the controllers are down, a dead edge stays in `CLUSTER SLOTS`.
+- While the controllers are not heard, each node probes the edges itself, once a second. A dead one then stays in `CLUSTER SLOTS` for some seconds.
 - Tests with stock libraries found that [a scan by hash tag was empty](bugs/tagged-scan-at-an-edge.md), that [the adapters could not walk the keys](bugs/adapter-walks-at-an-edge.md), and that [a dropped edge broke a `WATCH`](bugs/watch-at-a-dropped-edge.md).

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"lanternfall.example/tallow/internal/front/server"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
+	"lanternfall.example/tallow/internal/proto/topology"
 )
 
 const (
@@ -34,12 +36,20 @@ type edge struct {
 	hasDuty         atomic.Bool
 	// duties belongs to review.
 	duties map[clustermap.Slot]*edgeDuty
+	// So does others, which has the other edges while the controllers are not heard.
+	others map[clustermap.NodeID]*watched
 }
 
 // An edgeDuty is one slot of which the node is an edge.
 type edgeDuty struct {
 	epoch clustermap.Epoch
-	// owedSince is when the primary of that epoch last answered, or was first known.
+	// The primary of that epoch is watched.
+	watched
+}
+
+// A watched is a node that is probed again and again.
+type watched struct {
+	// owedSince is when it last answered, or was first known.
 	owedSince time.Time
 	// probe brings the outcome of the one that is under way, if any.
 	probe                chan bool
@@ -93,12 +103,12 @@ func (e *edge) noteMap() {
 	}
 }
 
-// run takes no time while the node is no edge.
+// run takes no time while no slot is hot.
 func (e *edge) run(ctx context.Context) {
 	defer e.gateway.Close()
 	for {
 		var due <-chan time.Time
-		if e.review(ctx); len(e.duties) > 0 {
+		if e.review(ctx); len(e.node.Map().Hot) > 0 {
 			due = time.After(edgeReviewInterval)
 		}
 		select {
@@ -129,11 +139,7 @@ func (e *edge) review(ctx context.Context) {
 		}
 		duties[hot.Slot] = duty
 		partition := layout.PartitionOf(hot.Slot)
-		duty.watch(partition, func() bool {
-			ctx, cancel := context.WithTimeout(ctx, cutOffAfter)
-			defer cancel()
-			return e.gateway.Reaches(ctx, layout.Node(partition.Primary().Node).ClientAddr)
-		})
+		duty.watch(partition, e.probeOf(ctx, layout.Node(partition.Primary().Node)))
 		if duty.isCutOff {
 			cutOff = append(cutOff, hot.Slot)
 		}
@@ -142,8 +148,40 @@ func (e *edge) review(ctx context.Context) {
 		}
 	}
 	e.duties = duties
-	e.node.server.NoteCutOff(cutOff)
+	e.node.server.NoteOutOfReach(cutOff, e.silentEdges(ctx, layout))
 	e.reports.Store(&reports)
+}
+
+func (e *edge) probeOf(ctx context.Context, node *clustermap.Node) func() bool {
+	return func() bool {
+		ctx, cancel := context.WithTimeout(ctx, cutOffAfter)
+		defer cancel()
+		return e.gateway.Reaches(ctx, node.ClientAddr)
+	}
+}
+
+// silentEdges returns the open edges that the controllers would have closed, if they were heard.
+func (e *edge) silentEdges(ctx context.Context, layout *clustermap.Map) (silent []clustermap.NodeID) {
+	earlier := e.others
+	if e.others = nil; e.node.heardControllersWithin(staleMap) {
+		return nil
+	}
+	e.others = map[clustermap.NodeID]*watched{}
+	for _, hot := range layout.Hot {
+		for _, id := range topology.OpenEdges(layout, hot, e.node.self.Node) {
+			if id == e.node.self.Node || e.others[id] != nil {
+				continue
+			}
+			other := cmp.Or(earlier[id], &watched{owedSince: time.Now()})
+			if e.others[id] = other; other.takeOutcome() && time.Since(other.owedSince) >= cutOffAfter/2 { // or each node would cost each edge many packets
+				other.begin(e.probeOf(ctx, layout.Node(id)))
+			}
+			if other.isCutOff {
+				silent = append(silent, id)
+			}
+		}
+	}
+	return silent
 }
 
 // keepCopies has the gateway keep those that the map asks of it, and returns their states.
@@ -185,6 +223,13 @@ func (d *edgeDuty) watch(partition *clustermap.Partition, reaches func() bool) {
 	if partition.Epoch != d.epoch || partition.Phase != clustermap.Active {
 		d.epoch, d.owedSince, d.probe = partition.Epoch, time.Now(), nil
 	}
+	if d.takeOutcome() && partition.Phase == clustermap.Active {
+		d.begin(reaches)
+	}
+}
+
+// takeOutcome reports whether no probe is under way.
+func (d *watched) takeOutcome() (isIdle bool) {
 	select {
 	case hasReached := <-d.probe:
 		if d.probe = nil; hasReached {
@@ -193,9 +238,11 @@ func (d *edgeDuty) watch(partition *clustermap.Partition, reaches func() bool) {
 	default:
 	}
 	d.isCutOff = d.isCutOff || time.Since(d.owedSince) >= cutOffAfter
-	if d.probe == nil && partition.Phase == clustermap.Active {
-		outcome := make(chan bool, 1)
-		d.probe = outcome
-		go func() { outcome <- reaches() }()
-	}
+	return d.probe == nil
+}
+
+func (d *watched) begin(reaches func() bool) {
+	outcome := make(chan bool, 1)
+	d.probe = outcome
+	go func() { outcome <- reaches() }()
 }

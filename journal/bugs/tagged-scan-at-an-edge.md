@@ -8,9 +8,9 @@
 
 | other cure | why not |
 | --- | --- |
-| `MOVED` to the primary | A client that asks every node would fail |
+| `MOVED` to the primary | A client that asks every node would fail. It is used only for `KEYS` |
 | The primary leaves those keys to the edges | A client whose slots are from before the edges would find nothing |
 
-An edge can't tell whether its client also asks the primary. If it does, it gets those keys twice, from `KEYS` too. Patterns without that tag, and `DBSIZE`, count each key once.
+An edge can't tell whether its client also asks the primary. If it does, a scan gives it those keys twice, as a scan may. At first `KEYS` did so too. It now gets that `MOVED`, which a client that asks only that node can follow, and which is an error for one that asks all. No list of keys is right for both. Patterns without that tag, and `DBSIZE`, count each key once.
 
 **Test.** `TestEdgeWalksItsSlotForAPatternWithItsTag`.

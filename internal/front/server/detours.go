@@ -36,6 +36,8 @@ type hotSlots []hotSlot
 type hotSlot struct {
 	*clustermap.HotSlot
 	partition clustermap.PartitionID
+	// The slots from first to last go where it goes, unless they have edges of their own.
+	first, last clustermap.Slot
 	// relayed says that the node serves the slot as an edge.
 	relayed bool
 	// open has the edges to which it sends clients.
@@ -58,17 +60,19 @@ type dealer struct {
 	mu sync.Mutex
 	// cutOff has the slots whose primary the node's edge does not reach.
 	cutOff []clustermap.Slot
+	// silent has the edges that do not answer this node, while the controllers can't say so.
+	silent []clustermap.NodeID
 	turns  map[clustermap.Slot]int
 	// shares has each host's part of the server's connections.
 	shares    map[string]float64
 	countedAt time.Time
 }
 
-// NoteCutOff says for which slots the node can't work as an edge at present.
-func (s *Server) NoteCutOff(slots []clustermap.Slot) {
+// NoteOutOfReach says for which slots the node can't work as an edge at present, and which other edges it takes for dead.
+func (s *Server) NoteOutOfReach(slots []clustermap.Slot, edges []clustermap.NodeID) {
 	s.dealer.mu.Lock()
-	hasChanged := !slices.Equal(s.dealer.cutOff, slots)
-	s.dealer.cutOff = slots
+	hasChanged := !slices.Equal(s.dealer.cutOff, slots) || !slices.Equal(s.dealer.silent, edges)
+	s.dealer.cutOff, s.dealer.silent = slots, edges
 	s.dealer.mu.Unlock()
 	if hasChanged {
 		s.followHotSlots()
@@ -87,10 +91,11 @@ func (s *Server) followHotSlots() {
 	var all hotSlots
 	for _, record := range layout.Hot {
 		hot := hotSlot{HotSlot: record, partition: layout.PartitionOf(record.Slot).ID}
+		hot.first, hot.last = topology.Neighbours(layout, record.Slot)
 		_, isEdge := record.Edge(self)
 		hot.relayed = isEdge && !layout.Node(self).Stopping && !slices.Contains(s.dealer.cutOff, record.Slot)
 		if hot.relayed || !isEdge {
-			hot.open = topology.OpenEdges(layout, record, self)
+			hot.open = slices.DeleteFunc(topology.OpenEdges(layout, record, self), func(edge clustermap.NodeID) bool { return slices.Contains(s.dealer.silent, edge) })
 		}
 		all = append(all, hot)
 	}
@@ -155,9 +160,12 @@ func (h *handler) detours() (detours []topology.Detour) {
 // A transaction stays where it has begun, since some clients would go on elsewhere without their WATCH.
 func (h *handler) detourFor(slot clustermap.Slot, relays bool) clustermap.NodeID {
 	all := h.server.hot.Load().list()
-	i := slices.IndexFunc(all, func(hot hotSlot) bool { return hot.Slot == slot })
+	i := slices.IndexFunc(all, func(hot hotSlot) bool { return hot.Slot == slot && len(hot.open) > 0 })
+	if i < 0 {
+		i = slices.IndexFunc(all, func(hot hotSlot) bool { return hot.first <= slot && slot <= hot.last && len(hot.open) > 0 })
+	}
 	_, hasBegun := h.conn.Session().Transaction.Key()
-	if i < 0 || len(all[i].open) == 0 || h.conn.Tagged() || h.relaysAll() || hasBegun {
+	if i < 0 || relays && all[i].Slot != slot || h.conn.Tagged() || h.relaysAll() || hasBegun {
 		return 0
 	}
 	hot, self := &all[i], h.server.backend.Self()

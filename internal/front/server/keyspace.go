@@ -57,11 +57,17 @@ func (h *handler) runOnOwnPartitions(op *conn.Call, parsed *command.Command) {
 		op.Refuse(errUnsettled.Error())
 		return
 	}
-	if slot, isTagged := request.TaggedSlot(); isTagged && h.server.tenure.standsFor(slot, time.Now()) { // the client may ask no other node
-		id := slot.Partition(h.server.partitionCount())
-		if at, isListed := slices.BinarySearch(remote, id); !isListed && !slices.Contains(part.own, id) {
-			remote = slices.Insert(remote, at, id)
-		}
+	slot, isTagged := request.TaggedSlot()
+	id := slot.Partition(h.server.partitionCount())
+	// The client may ask no other node, or every node. A scan may repeat keys, but KEYS must not.
+	switch at, isListed := slices.BinarySearch(remote, id); {
+	case !isTagged || isListed || slices.Contains(part.own, id) || !h.server.tenure.standsFor(id, time.Now()):
+	case parsed.Spec.Merge == command.MergeKeys:
+		layout := h.server.currentMap()
+		op.Refuse(h.server.movedError(slot, topology.Owner(layout, layout.Partitions[id])))
+		return
+	default:
+		remote = slices.Insert(remote, at, id)
 	}
 	own := share{h.withRemote(part.own, remote), part.tag}
 	op.Go(parsed.Writes(), func(ctx context.Context) ([]byte, error) { return request.Run(ctx, own) })

@@ -35,8 +35,8 @@ type tenure struct {
 	steady    []clustermap.PartitionID
 	changedAt time.Time
 	lostAt    map[clustermap.PartitionID]time.Time
-	// edgeUntil has the slots of which the node has been an edge. The time is zero while it still is.
-	edgeUntil map[clustermap.Slot]time.Time
+	// edgeUntil has the partitions of which the node has been an edge. The time is zero while it still is.
+	edgeUntil map[clustermap.PartitionID]time.Time
 }
 
 // A portion is what a node answers for in a walk.
@@ -50,7 +50,7 @@ type portion struct {
 
 func newTenure() *tenure {
 	// A cursor from before a restart is unlikely to match a random tag.
-	return &tenure{tag: 1 + rand.N[uint64](mostTag), lostAt: map[clustermap.PartitionID]time.Time{}, edgeUntil: map[clustermap.Slot]time.Time{}}
+	return &tenure{tag: 1 + rand.N[uint64](mostTag), lostAt: map[clustermap.PartitionID]time.Time{}, edgeUntil: map[clustermap.PartitionID]time.Time{}}
 }
 
 // NoteRestart must be told of the map that the node's folder had, and of the first that it follows, before any other.
@@ -121,23 +121,23 @@ func (t *tenure) follow(layout *clustermap.Map, self clustermap.NodeID, now time
 }
 
 func (t *tenure) followEdges(self clustermap.NodeID, now time.Time) {
-	for slot, until := range t.edgeUntil {
+	for id, until := range t.edgeUntil {
 		if until.IsZero() {
-			t.edgeUntil[slot] = now
+			t.edgeUntil[id] = now
 		}
 	}
 	for _, hot := range t.layout.Hot {
 		if _, isEdge := hot.Edge(self); isEdge {
-			t.edgeUntil[hot.Slot] = time.Time{}
+			t.edgeUntil[t.layout.PartitionOf(hot.Slot).ID] = time.Time{}
 		}
 	}
 }
 
-// standsFor reports whether a client may take the node for a slot's primary, because it is its edge or has been within longestScan.
-func (t *tenure) standsFor(slot clustermap.Slot, now time.Time) bool {
+// standsFor reports whether a client may take the node for a partition's primary, because it is its edge or has been within longestScan.
+func (t *tenure) standsFor(id clustermap.PartitionID, now time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	until, hasBeen := t.edgeUntil[slot]
+	until, hasBeen := t.edgeUntil[id]
 	return hasBeen && (until.IsZero() || now.Sub(until) < longestScan)
 }
 

@@ -100,11 +100,12 @@ func TestEdgeWalksItsSlotForAPatternWithItsTag(t *testing.T) {
 	hot.Hot = []*clustermap.HotSlot{{Slot: clustermap.SlotOf("b"), Edges: []clustermap.Edge{{Node: 1, Stage: clustermap.EdgeOpen}}}}
 	for _, layout := range []*clustermap.Map{&hot, before} { // a client may keep its slots after the edge has gone
 		f.backend.layout.Store(layout)
-		c.converse("SCAN 0 COUNT 100 MATCH {b}*", `*["0" `+keys+"]", "KEYS user:{b}:*", keys)
+		c.converse("SCAN 0 COUNT 100 MATCH {b}*", `*["0" `+keys+"]")
+		c.converse("KEYS user:{b}:*", "-"+f.movedError(clustermap.SlotOf("b"), 2))
 		c.converse("SCAN 0", none, "SCAN 0 MATCH {a}*", none, "KEYS b", "*[]", "DBSIZE", ":0")
 	}
 	f.tenure.mu.Lock()
-	f.tenure.edgeUntil[clustermap.SlotOf("b")] = time.Now().Add(-longestScan)
+	f.tenure.edgeUntil[partitionOf("b")] = time.Now().Add(-longestScan)
 	f.tenure.mu.Unlock()
 	c.converse("SCAN 0 MATCH {b}*", none)
 }

@@ -11,13 +11,13 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
-// Each client is shown one edge as the primary of a hot slot. The partition's other slots stay with its true
-// primary, so a client that walks the keys of every node still comes to that one.
+// Each client is shown one edge as the primary of a hot slot's whole partition, since only one connection keeps a partition's order.
+// But the true primary must keep some slot, so that a client that walks the keys of every node still comes to that one.
 
 // maxDetourViews bounds the views that one keeps for its clients' choices of edges.
 const maxDetourViews = 2 * clustermap.MostEdges
 
-// A Detour sends a client to an edge for a slot.
+// A Detour sends a client to an edge for a hot slot. The first in a partition takes the slot's [Neighbours] along.
 type Detour struct {
 	Slot clustermap.Slot
 	Edge clustermap.NodeID
@@ -62,21 +62,46 @@ func (v *View) WithDetours(detours []Detour) *View {
 	return v.detoured[name]
 }
 
-// takeDetour cuts a slot out of its range. The edge is its own replica, since a read is best served there too.
-func (v *View) takeDetour(ranges []slotRange, detour Detour) []slotRange {
-	i := slices.IndexFunc(ranges, func(r slotRange) bool { return r.last >= detour.Slot })
-	before, after := ranges[i], ranges[i]
-	parts := []slotRange{{first: detour.Slot, last: detour.Slot, owner: detour.Edge}}
-	if v.shards[detour.Edge-1].readPort != 0 {
-		parts[0].replicas = replicaList{detour.Edge}
+// Neighbours returns the range of slots that go to the edges of a hot one. That is its partition, but for one slot if its owner would be left with none.
+func Neighbours(layout *clustermap.Map, hot clustermap.Slot) (first, last clustermap.Slot) {
+	own := layout.PartitionOf(hot)
+	first, last = own.ID.Slots(len(layout.Partitions))
+	owner := Owner(layout, own)
+	hasOther := slices.ContainsFunc(layout.Partitions, func(p *clustermap.Partition) bool {
+		return Owner(layout, p) == owner && !slices.ContainsFunc(layout.Hot, func(h *clustermap.HotSlot) bool { return layout.PartitionOf(h.Slot) == p })
+	})
+	switch {
+	case hasOther:
+		return first, last
+	case layout.HotSlot(last) == nil:
+		return first, last - 1
+	case layout.HotSlot(first) == nil:
+		return first + 1, last
 	}
-	if before.first < detour.Slot {
-		before.last = detour.Slot - 1
-		parts = slices.Insert(parts, 0, before)
+	return hot, hot
+}
+
+// takeDetours cuts slots out of their ranges. An edge is its own replica, since a read is best served there too.
+func (v *View) takeDetours(ranges []slotRange, detours []Detour) []slotRange {
+	for at, detour := range detours {
+		cut := slotRange{first: detour.Slot, last: detour.Slot, owner: detour.Edge}
+		if !slices.ContainsFunc(detours[:at], func(d Detour) bool { return v.layout.PartitionOf(d.Slot) == v.layout.PartitionOf(detour.Slot) }) {
+			cut.first, cut.last = Neighbours(v.layout, detour.Slot)
+		}
+		if v.shards[detour.Edge-1].readPort != 0 {
+			cut.replicas = replicaList{detour.Edge}
+		}
+		i := slices.IndexFunc(ranges, func(r slotRange) bool { return r.last >= detour.Slot })
+		before, after, parts := ranges[i], ranges[i], []slotRange{cut}
+		if before.first < cut.first {
+			before.last = cut.first - 1
+			parts = slices.Insert(parts, 0, before)
+		}
+		if after.last > cut.last {
+			after.first = cut.last + 1
+			parts = append(parts, after)
+		}
+		ranges = slices.Replace(ranges, i, i+1, parts...)
 	}
-	if after.last > detour.Slot {
-		after.first = detour.Slot + 1
-		parts = append(parts, after)
-	}
-	return slices.Replace(ranges, i, i+1, parts...)
+	return ranges
 }

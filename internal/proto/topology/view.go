@@ -90,9 +90,7 @@ func newView(layout *clustermap.Map, self clustermap.NodeID, listsBackups bool, 
 		}
 		ranges = append(ranges, slotRange{first, last, owner, v.replicasOf(partition, owner)})
 	}
-	for _, detour := range detours {
-		ranges = v.takeDetour(ranges, detour)
-	}
+	ranges = v.takeDetours(ranges, detours)
 	v.evenReplicas(ranges)
 	for _, r := range ranges {
 		if n := len(v.ranges); n > 0 && v.ranges[n-1].owner == r.owner && v.ranges[n-1].replicas == r.replicas {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -255,7 +256,12 @@ func masterOf(ctx context.Context, conn *redis.Conn) (address string, err error)
 		}
 	}
 	for line := range strings.Lines(nodes) {
-		if slices.Contains(strings.Fields(line), fmt.Sprint(slot, "-", slot)) && !strings.Contains(line, address+"@") {
+		has := slices.ContainsFunc(strings.Fields(line), func(field string) bool {
+			var first, last int
+			_, err := fmt.Sscanf(field, "%d-%d", &first, &last)
+			return err == nil && first <= slot && slot <= last
+		})
+		if has && !strings.Contains(line, address+"@") {
 			return "", fmt.Errorf("CLUSTER SLOTS names %s, and CLUSTER NODES %s", address, line)
 		}
 	}
@@ -400,4 +406,53 @@ func TestStockLibrariesThroughTheDeathOfTheirEdge(t *testing.T) {
 	if count, err := own.Do(t.Context(), "ZCARD", hotKey); err != nil || count.String() != fmt.Sprint(":", members) {
 		t.Errorf("the board has %v members (error: %v), want %d", count, err, members)
 	}
+}
+
+func TestHotPartitionGoesToOneEdgeAndBackWhenThatDiesWithTheControllers(t *testing.T) {
+	t.Parallel()
+	const partitions = 16
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4, Partitions: partitions})
+	neighbour := "0"
+	for i := 1; clustermap.SlotOf(neighbour).Partition(partitions) != clustermap.SlotOf(hotKey).Partition(partitions); i++ {
+		neighbour = strconv.Itoa(i)
+	}
+	cluster.MustRun("hot", hotKey, "--edges", "1")
+	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: cluster.Seeds()})
+	defer c.Close()
+	expect(t, c, "1", "ZADD", hotKey, 1, "ann")
+	var edge *testcluster.Process
+	testcluster.Eventually(t, func() error {
+		edge = openEdges(t, cluster)[0]
+		c.ReloadState(t.Context())
+		for _, key := range []string{hotKey, neighbour} {
+			shown, err := c.MasterForKey(t.Context(), key)
+			if err != nil || shown.Options().Addr != edge.Addr {
+				return fmt.Errorf("%s is shown at %v (%w)", key, shown, err)
+			}
+			if moved := plain(t, cluster.Primary(key)).Exists(t.Context(), key).Err(); moved == nil || !strings.HasSuffix(moved.Error(), edge.Addr) {
+				return fmt.Errorf("the primary of %s gives %w", key, moved)
+			}
+		}
+		return nil
+	})
+
+	for _, controller := range cluster.Controllers {
+		controller.Kill()
+	}
+	edge.Kill()
+	for _, node := range cluster.Nodes {
+		testcluster.Eventually(t, func() error {
+			if node == edge {
+				return nil
+			}
+			conn := plain(t, node).Conn()
+			defer conn.Close()
+			address, err := masterOf(t.Context(), conn)
+			if address == edge.Addr {
+				return fmt.Errorf("%s shows the dead edge", node.Name)
+			}
+			return err
+		})
+	}
+	testcluster.Eventually(t, func() error { return c.ZScore(t.Context(), hotKey, "ann").Err() })
 }
