@@ -68,14 +68,13 @@ They found no group, but they have missed some time. A leader that has missed 5 
 
 ## What remains
 
-Each of the first two has the inputs of a run that must serve, as in [L8](bugs/L8.md#why-the-new-node-cant-revive-the-partition-open).
+This has the inputs of a run that must serve, as in [L8](bugs/L8.md#why-the-new-node-cant-revive-the-partition-open).
 
 | case | it looks just like | test |
 | --- | --- | --- |
 | A recovery is forced onto a new, replaced or dormant node while all machines but one are down. The controllers lose it with their marks. That machine does too, or is down while their rollback goes unnoticed. The nodes that were given up return first | A power cut that costs one machine | `TestLimitRecoveryThatNobodyPresentSawIsForgotten` |
-| Two machines of five go on by `tallow copies 3`, or with a new node. Both are down when the controllers are rolled back whole | A power cut that costs two of five machines | `TestOpenBugUnnoticedRollbackForgetsThatFiveCopiesBecameThree` |
 
-The second would close if a quorum fell only once three machines knew. But two machines are promised to serve after `tallow copies 3`, and to force that instead leads to the first row.
+Two machines of five used to go on by `tallow copies 3`, or with a new node, and were forgotten in the same way. That now [takes a recovery](bugs/L7-controllers.md#second-reader) too.
 
 A rollback with memory is still missed if it undoes under 5 s. [L7](bugs/L7-controllers.md) has the proofs for all three, and the one case that could be noticed in time and is not.
 

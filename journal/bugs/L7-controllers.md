@@ -39,19 +39,22 @@ In each case the last step has the same inputs in X as in Y, since every machine
 | | both runs begin | only in X | both end | Y must serve, as |
 | --- | --- | --- | --- | --- |
 | A forgotten recovery | A partition's set is a and b, and both stop | A recovery is forced onto c and a new node d, which take writes. d stops. The controllers' machines are rolled back whole | c is down. The controllers, a and b start | A restart with one machine lost |
-| Five copies | Three of five machines stop | The other two go on, after `tallow copies 3` or with a new node, which then stops. The controllers' machines are rolled back whole | Those two are down. The controllers and the three start | A restart with two of five machines lost |
+| Five copies | Three of five machines stop | The other two are forced to go on, after `tallow copies 3` or with a new node, which then stops. The controllers' machines are rolled back whole | Those two are down. The controllers and the three start | A restart with two of five machines lost |
 | A rollback with memory | The controllers' machines are saved, and cut off from all nodes but two | The partition goes on to those two alone, which take writes. The controllers are put back, and the two are cut off | The two are down, and the cut heals. The controllers' leader finds that it has missed under 5 s | A failover after the leader was frozen that long |
 
-The first two also rest on X's writes being allowed: a forced recovery must work with one machine left, and two machines of five must serve once they are given a third or told to do without.
+The first two also rest on X's writes being allowed: a forced recovery must work with one machine left, or with two of five.
 In the third the 5 s are a choice. Any threshold leaves the rollbacks that are shorter, and with none every failover in which two machines are missing would wait for an operator. If the nodes' clocks are rolled back too, no length shows.
 
-**Tests.** `TestLimitRecoveryThatNobodyPresentSawIsForgotten`, `TestOpenBugUnnoticedRollbackForgetsThatFiveCopiesBecameThree` and `TestOpenBugUnnoticedRollbackOfFiveCopiesForgetsANewNode`. The third case has none.
+**Tests.** `TestLimitRecoveryThatNobodyPresentSawIsForgotten`. The other cases have none.
 
 ## Second reader
 
 **A forgotten recovery: the proof holds.** An operator has accepted a loss there, and a recovery must work with one machine.
 
 **Five copies: this is a choice, and not a limit.** X needs a partition to go on by itself with only two machines of the old five aware of it. Five copies promise nothing of the kind.
-If a new set took no write until three of the old five had saved it, or a recovery was forced, any three that start would include a witness. That trades a wait after a third fault for acknowledged writes. **It is open again.**
+If a new set took no write until three of the old five had saved it, or a recovery was forced, any three that start would include a witness. That trades a wait after a third fault for acknowledged writes.
+
+That is now rule R18: a new node joins no set, and no quorum falls, until three machines have saved the map that allows it (`failover/newcomers.go`, `copies.go`). With two machines left, `tallow copies 3` or a new name therefore takes `tallow recover` too, which is the first row's limit.
+The two scenarios whose names begin `unnoticed_rollback_forgets` and speak of two machines each lose a write without their half of the rule.
 
 **A rollback with memory: the proof holds for some threshold,** if a partition must fail over whatever other machines are down. It does not show that 5 s is the least, and it has no test.

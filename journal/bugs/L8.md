@@ -59,7 +59,7 @@ This page held that only a later join could prevent that. But it takes a run Y t
 
 **Tests.** `rebuild_of_five_copies_knows_nothing_of_a_new_node`, and its like with restored controllers. `map_is_rebuilt_with_two_of_five_disks_lost` now expects the refusal, and the last write after a recovery.
 
-**[A limit](L7-controllers.md#what-no-design-can-notice).** Controllers that are rolled back unnoticed still forget the node. That looks like their restart with two of five machines lost, which must serve (`TestOpenBugUnnoticedRollbackOfFiveCopiesForgetsANewNode`).
+Controllers that were rolled back unnoticed still forgot the node. So it now [waits for three machines](L7-controllers.md#second-reader).
 
 ## The node that set off the rebuild
 

@@ -249,7 +249,7 @@ func (l *leader) view(request *AdminRequest) *View {
 	state := l.core.state
 	view := &View{Map: state.Map.Since(request.Have), Health: l.director.Health(l.core.now), Failovers: maps.Clone(state.Failovers)}
 	view.Clocks, view.Attendance = l.keeper.Status(l.core.now, state.Map), l.director.Attendance(l.core.now)
-	view.Doubts, view.Newcomers = l.director.Doubts(), state.NewNodes()
+	view.Doubts, view.Newcomers, view.Lowering = l.director.Doubts(), state.NewNodes(), state.Lowering
 	view.Time, view.PeerTrouble = l.keeper.Anchor().TimeAt(l.core.now), l.director.PeerTrouble()
 	if request.Detail {
 		view.Laggards = state.Laggards()

@@ -141,6 +141,8 @@ type View struct {
 	Doubts map[clustermap.PartitionID][]clustermap.NodeID `cbor:",omitempty"`
 	// Newcomers are as [failover.State.NewNodes] has them.
 	Newcomers []clustermap.NodeID `cbor:",omitempty"`
+	// Lowering is [failover.State.Lowering].
+	Lowering clustermap.Version `cbor:",omitempty"`
 	// Time is the cluster's in Unix milliseconds, or zero. PeerTrouble is as [failover.Director.PeerTrouble] has it.
 	Time        int64  `cbor:",omitempty"`
 	PeerTrouble string `cbor:",omitempty"`

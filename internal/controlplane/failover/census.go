@@ -145,7 +145,7 @@ func (d *Director) canDoWithout(absentees []clustermap.NodeID, p *clustermap.Par
 	}
 	borne := m.LeastQuorum(p)
 	if d.state.Census.Suspect || d.state.Census.Rebuilt { // a holder may be new, and known only to the missing machines (R18)
-		borne = min(borne, introducers-1)
+		borne = min(borne, leastIntroducers-1)
 	}
 	var missing []*clustermap.Node // one of each machine
 	tooMany := func(id clustermap.NodeID) bool {

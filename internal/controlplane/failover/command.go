@@ -42,6 +42,8 @@ type Command struct {
 	// Introduced lists newcomers that enough nodes now know of.
 	Introduced []clustermap.NodeID `cbor:",omitempty"`
 	Dormant    []clustermap.Member `cbor:",omitempty"`
+	// Lowering is [State.Lowering], once enough nodes know of it.
+	Lowering clustermap.Version `cbor:",omitempty"`
 	// Handovers ask these partitions' primaries to yield to their successors.
 	Handovers []clustermap.PartitionID `cbor:",omitempty"`
 	// Moves start a part of the plan, and Balanced says that this round has been carried out.
@@ -61,7 +63,7 @@ type Command struct {
 }
 
 func (c *Command) empty() bool {
-	return c.Found == 0 && c.Level == 0 && c.NodeHas == 0 && c.Balanced == 0 && c.Order == nil && c.Clock == nil && c.Standby == nil &&
+	return c.Found == 0 && c.Level == 0 && c.NodeHas == 0 && c.Balanced == 0 && c.Lowering == 0 && c.Order == nil && c.Clock == nil && c.Standby == nil &&
 		len(c.Marks)+len(c.Present)+len(c.Vouched)+len(c.Liveness)+len(c.Registrations)+len(c.SetChanges)+len(c.Inquests)+len(c.Introduced)+
 			len(c.Deposals)+len(c.Tallies)+len(c.Handovers)+len(c.Stopping)+len(c.Barrings)+len(c.Moves)+len(c.Dormant)+len(c.Reachable)+len(c.Edges) == 0
 }
@@ -128,6 +130,8 @@ type Order struct {
 	Recoveries []Recovery `cbor:",omitempty"`
 	// Introductions let newcomers join sets although too few nodes know of them.
 	Introductions []clustermap.NodeID `cbor:",omitempty"`
+	// Lowering is [State.Lowering], to let quorums fall although too few nodes know of it.
+	Lowering clustermap.Version `cbor:",omitempty"`
 }
 
 // Init creates the partitions.

@@ -247,7 +247,7 @@ func (d *Director) review(command *Command) {
 		}
 	}
 	command.Barrings, command.Present, command.Introduced = d.newBars(), d.present(), d.introduced()
-	command.Dormant = d.fallenDormant()
+	command.Dormant, command.Lowering = d.fallenDormant(), d.knownLowering()
 	d.reviewDoubts(command)
 	command.Standby = d.reviewStandby()
 	if d.state.Map.Standby.Role != clustermap.Follows {

@@ -9,12 +9,23 @@ import (
 )
 
 // Controllers that have lost history wait only for nodes that somebody knows of. So a new node joins no set until nodes
-// of two machines have saved a map that names it (R18), and one lost disk leaves a trace of it. Where all the others
-// share one machine there is no second to wait for, and it is enough that each of them has saved that map.
+// of more machines than a census does without have saved a map that names it (R18). Where the others have too few
+// machines for that, it is enough that each of them has saved that map.
 // Removed and dormant nodes are not among those, since they can return only as newcomers.
 
-// introducers is how many machines must know of a new node.
-const introducers = 2
+// leastIntroducers is how many machines know of any node in a set. Five copies need more, but release 0.4 did not wait for them.
+const leastIntroducers = 2
+
+// introducers returns how many machines must know of a change that would mislead a census.
+func (s *State) introducers() int {
+	switch {
+	case broken.Rule("R18 two machines of five may introduce a node"):
+		return leastIntroducers
+	case s.Lowering != 0:
+		return clustermap.MostQuorum + 1
+	}
+	return s.Map.Quorum() + 1
+}
 
 func (e *edit) noteNewcomer(node clustermap.NodeID) {
 	if takesNoCensus(e.Map.Level) || !e.Map.Created() {
@@ -37,7 +48,7 @@ func (e *edit) introduce(node clustermap.NodeID) {
 
 // mustWait reports whether a change of a set is put off (R15, R18). The leader asks again.
 func (s *State) mustWait(c *SetChange) bool {
-	return s.doubts(c.Partition) || slices.ContainsFunc(c.InSync, func(member clustermap.Member) bool {
+	return s.doubts(c.Partition) || s.lowersEarly(c) || slices.ContainsFunc(c.InSync, func(member clustermap.Member) bool {
 		return s.Newcomers[member.Node] != 0 || slices.ContainsFunc(c.InSync, func(other clustermap.Member) bool { return s.justParted(member.Node, other.Node) })
 	})
 }
@@ -45,21 +56,21 @@ func (s *State) mustWait(c *SetChange) bool {
 // introduced returns the new nodes that enough others know of. A node saves a map with a new, woken or moved node before it takes it.
 func (d *Director) introduced() (nodes []clustermap.NodeID) {
 	for _, node := range d.state.NewNodes() {
-		since, machines := d.state.Newcomers[node], introducers
+		since := d.state.Newcomers[node]
 		for _, parting := range d.state.Partings {
 			if parting.Node == node {
-				since, machines = max(since, parting.Version), d.state.Map.Quorum()+1
+				since = max(since, parting.Version)
 			}
 		}
-		if d.isKnown(since, machines) || broken.Rule("R18 a new node counts at once") {
+		if d.isKnown(since) || broken.Rule("R18 a new node counts at once") {
 			nodes = append(nodes, node)
 		}
 	}
 	return nodes
 }
 
-// isKnown reports whether established nodes on so many machines have a version of the map, or all such nodes do.
-func (d *Director) isKnown(version clustermap.Version, machines int) bool {
+// isKnown reports whether established nodes on enough machines have a version of the map, or all such nodes do.
+func (d *Director) isKnown(version clustermap.Version) bool {
 	var knowing []*clustermap.Node
 	allKnow := true
 	for i, node := range d.state.Map.Nodes {
@@ -71,7 +82,7 @@ func (d *Director) isKnown(version clustermap.Version, machines int) bool {
 			allKnow = false
 		}
 	}
-	return allKnow || d.state.spanMachines(knowing, machines)
+	return allKnow || d.state.spanMachines(knowing, d.state.introducers())
 }
 
 // NewNodes returns the nodes that are new to the cluster or to their machines, and that too few others know of.

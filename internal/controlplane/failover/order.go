@@ -54,6 +54,7 @@ func (e *edit) obey(order *Order, unixSeconds int64) error {
 		e.setCopies(order.Copies)
 	}
 	each(order.Introductions, e.introduce)
+	e.confirmLowering(order.Lowering)
 	each(order.Deposals, e.depose)
 	each(order.Recoveries, func(r Recovery) { e.force(r, unixSeconds) })
 	return nil

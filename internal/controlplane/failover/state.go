@@ -46,6 +46,8 @@ type State struct {
 	Newcomers map[clustermap.NodeID]clustermap.Version `cbor:",omitempty"`
 	// Partings holds the changes of machine that too few nodes know of (R18).
 	Partings []Parting `cbor:",omitempty"`
+	// Lowering, if set, is the version that lowered the number of copies, which too few nodes know of (R18).
+	Lowering clustermap.Version `cbor:",omitempty"`
 	// Overtaken, if set, is a map version that a node held and the controllers
 	// lacked. They have lost history, so they change nothing more: they would
 	// reuse versions, epochs and incarnations that already mean something else.
@@ -110,6 +112,7 @@ func (s *State) Apply(command *Command) Outcome {
 	each(command.Marks, e.recordMark)
 	each(command.Present, e.markPresent)
 	each(command.Introduced, e.introduce) // before a node can wake, and be a newcomer anew
+	e.confirmLowering(command.Lowering)
 	each(command.Liveness, e.markLiveness)
 	each(command.Stopping, e.markStopping)
 	each(command.Barrings, e.bar)

@@ -42,6 +42,8 @@ var scripted = map[string]string{
 	"R15 a census waits for dormant nodes":                        "beside_a_long_dead_node",
 	"R18 a node that wakes counts at once":                        "long_dead_node_that_one_machine",
 	"R18 nodes need not save that one has woken":                  "long_dead_node_returned",
+	"R18 a quorum falls before three machines know":               "told_of_three_copies",
+	"R18 two machines of five may introduce a node":               "two_machines_of_five_knew",
 	"R18 a new node counts at once":                               "new_node_that_one_machine",
 	"R18 nodes that have parted count at once":                    "nodes_that_have_parted_unseen",
 	"R18 nodes need not save that one has changed machine":        "unnoticed_rollback_forgets_that_a_node",

@@ -120,11 +120,18 @@ var forgottenScenarios = []scenario{
 
 var fewerCopiesScenarios = []scenario{
 	{"restored_controllers_miss_that_five_copies_became_three", func(s script) { s.forgetFewerCopies(restoredStore) }},
+	{"unnoticed_rollback_forgets_that_two_machines_were_told_of_three_copies", func(s script) {
+		s.forgetWhatTwoOfFiveSaw(s.instances[2:], func() { s.setCopies(3) })
+	}},
 }
 
 var sixthMachineScenarios = []scenario{
 	{"rebuild_of_five_copies_knows_nothing_of_a_new_node", func(s script) { s.forgetSixthNode(emptyStore) }},
 	{"restored_controllers_of_five_copies_know_nothing_of_a_new_node", func(s script) { s.forgetSixthNode(restoredStore) }},
+	{"unnoticed_rollback_forgets_a_node_that_two_machines_of_five_knew", func(s script) {
+		newcomer := s.remove(s.instances[5])
+		s.forgetWhatTwoOfFiveSaw(s.instances[2:5], func() { s.restart(newcomer) })
+	}},
 }
 
 var otherMachineScenarios = []scenario{
@@ -170,10 +177,43 @@ func (s script) forgetFewerCopies(disks func(*seat) controller.Stored) {
 	last := s.goOnUnseen([]*instance{s.a, s.b}, disks, func() {
 		s.pass(2 * s.plan.tuning.DropAfter)
 		s.setCopies(3)
+		s.waiveWitnesses()
 		s.until("the quorum has fallen", func() bool { return s.config().Quorum() == 1 && s.config().Phase == clustermap.Active })
 	})
 	s.startControllers()
 	s.expectLastWriteOnceHealed(last)
+}
+
+// waiveWitnesses lets the latest changes count although too few machines know of them, as `tallow recover` does.
+func (s script) waiveWitnesses() {
+	s.pass(5 * time.Second)
+	s.ask(nil, func(view *controller.View) {
+		s.order(failover.Order{Introductions: view.Newcomers, Lowering: view.Lowering})
+	})
+}
+
+// forgetWhatTwoOfFiveSaw tries a write after a change that the others miss. The controllers are then rolled back whole,
+// and only the others are left. They must serve, so the write must have been refused.
+func (s script) forgetWhatTwoOfFiveSaw(others []*instance, change func()) {
+	s.awaitNewestLevel()
+	s.write(20)
+	s.pass(time.Second)
+	s.copyControllerDisks()
+	mend := s.sever(s.border(others))
+	s.pass(2 * s.plan.tuning.DropAfter)
+	change()
+	s.pass(15 * time.Second)
+	write := s.a.node.submit(0, true, 1)
+	s.pass(2 * s.plan.tuning.Hold)
+	s.swapControllerDisks(oldStore)
+	s.strikeAll(slices.DeleteFunc(slices.Clone(s.instances), func(inst *instance) bool { return slices.Contains(others, inst) }), (*world).crashNode)
+	s.pass(5 * time.Second) // so that nothing from before is still on its way
+	mend()
+	s.startControllers()
+	s.requireService()
+	if write.succeeded {
+		s.fail(lostWrite, "the partition goes on without the write of a and b")
+	}
 }
 
 // takeDOffItsMachine parts d from a.
@@ -227,6 +267,7 @@ func (s script) forgetSixthNode(disks func(*seat) controller.Stored) {
 	s.copyControllerDisks()
 	s.strikeAll(s.instances[2:5], (*world).crashNode)
 	s.restart(newcomer)
+	s.waiveWitnesses()
 	last := s.write(20)
 	s.swapControllerDisks(disks)
 	newcomer.node.crash()

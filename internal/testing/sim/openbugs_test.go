@@ -27,10 +27,6 @@ func TestLimitRecoveryThatNobodyPresentSawIsForgotten(t *testing.T) {
 	knownbug.ExpectLimit(t, symptomOf(t, lostWrite, fourMachines, func(s script) { s.forgetRecovery(oldStore, s.removeD()) }))
 }
 
-func TestOpenBugUnnoticedRollbackForgetsThatFiveCopiesBecameThree(t *testing.T) {
-	expectOpenBug(t, "L7", lostWrite, fiveCopies, func(s script) { s.forgetFewerCopies(oldStore) })
-}
-
 // It can't without losing writes, as the scenario rebuild_knows_nothing_of_a_new_node shows.
 func TestOpenBugNewNodeRevivesNoPartitionOnItsLastMachine(t *testing.T) {
 	expectOpenBug(t, "L8", noProgress, fourMachines, func(s script) {
@@ -39,10 +35,6 @@ func TestOpenBugNewNodeRevivesNoPartitionOnItsLastMachine(t *testing.T) {
 		s.restart(s.d)
 		s.write(1)
 	})
-}
-
-func TestOpenBugUnnoticedRollbackOfFiveCopiesForgetsANewNode(t *testing.T) {
-	expectOpenBug(t, "L7", lostWrite, sixMachines, func(s script) { s.forgetSixthNode(oldStore) })
 }
 
 // The map that b takes from the old controllers has the highest version, and lacks the folder with which c rejoined the set.

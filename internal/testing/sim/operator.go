@@ -154,7 +154,7 @@ func (w *world) forceStuckPartitions() {
 			if p.Phase == clustermap.Active && m.Node(p.Leader.Node).Down {
 				w.depose(p)
 			} else if failover.NeedsForce(m, p, view.Failovers[p.ID]) {
-				w.order(failover.Order{Recoveries: []failover.Recovery{{Partition: p.ID, Epoch: p.Epoch}}, Introductions: view.Newcomers})
+				w.order(failover.Order{Recoveries: []failover.Recovery{{Partition: p.ID, Epoch: p.Epoch}}, Introductions: view.Newcomers, Lowering: view.Lowering})
 			}
 		}
 	})

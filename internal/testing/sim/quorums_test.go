@@ -59,6 +59,7 @@ var fiveCopiesScenarios = []scenario{
 		s.until("all have saved the new number", func() bool {
 			return !slices.ContainsFunc(s.instances, func(inst *instance) bool { return inst.folder.saved.Copies() != 3 })
 		})
+		s.waiveWitnesses() // the controllers don't hear that they have
 		s.powerOff(s.instances[2:])
 		release()
 		s.write(20)
@@ -102,11 +103,12 @@ var fiveCopiesScenarios = []scenario{
 		s.write(1)
 		s.expect(s.now-lostAt < s.plan.policy.RepairAfter/2 && s.config().Quorum() == 2, "a third copy is made without the grace period")
 	}},
-	{"two_machines_are_left_until_the_operator_asks_for_three_copies", func(s script) {
+	{"two_machines_are_left_until_the_operator_insists_on_three_copies", func(s script) {
 		s.powerOff(s.instances[2:])
 		s.pass(2 * s.plan.tuning.DropAfter)
 		s.expectRefusal()
 		s.setCopies(3)
+		s.waiveWitnesses()
 		s.requireService()
 	}},
 	{"backup_dies_before_the_new_copies_have_joined", func(s script) {
@@ -192,6 +194,8 @@ var (
 		{"a rebuild trusts the saved quorum", rebuildHoldsNothing},
 		{"R12 a drop waits for one backup that stays"},
 		{"R15 one backup of four is a witness"},
+		{"R18 a quorum falls before three machines know"},
+		{"R18 two machines of five may introduce a node"},
 		{"R17 a quorum rises before it holds what is committed"},
 		{"R17 a higher quorum counts only once it is recorded"},
 		{"R17 a lower quorum counts before it is recorded"},

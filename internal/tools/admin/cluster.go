@@ -124,6 +124,8 @@ func (c *Cluster) Obstacle(p *clustermap.Partition) (reason string, awaited []cl
 			"start the nodes that would know on their own disks, or see `tallow recover`", witnesses
 	case len(unheard) > 0 && slices.ContainsFunc(c.survivors(p), c.isNewcomer):
 		return "a new or moved node counts only once more machines know of it; start another, or see `tallow recover`", unheard
+	case c.awaitsLowering(p):
+		return reasonLowering, unheard
 	case p.Phase == clustermap.Sealing:
 		return c.sealingObstacle(p, c.View.Failovers[p.ID])
 	case p.Phase == clustermap.Levelling:

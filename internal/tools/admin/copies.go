@@ -38,11 +38,20 @@ func (c *Client) SetCopies(ctx context.Context, copies int, progress Progress) (
 			return "", fmt.Errorf("the cluster has since been told to keep %d copies", cluster.Copies())
 		case !slices.ContainsFunc(cluster.Partitions, cluster.changingCopies):
 			return cluster.unacknowledged(), nil
+		case slices.ContainsFunc(cluster.Partitions, cluster.awaitsLowering):
+			return reasonLowering, nil
 		case cluster.View.Outlook == nil:
 			return meter.String(), nil
 		}
 		return meter.update(cluster, func(p *clustermap.Partition, _ placement.Cause) bool { return cluster.changingCopies(p) }), nil
 	})
+}
+
+const reasonLowering = "five copies become three only once three machines know of it; start another, or see `tallow recover`"
+
+// awaitsLowering reports whether p has too few machines for its quorum, which may not fall yet.
+func (c *Cluster) awaitsLowering(p *clustermap.Partition) bool {
+	return c.View.Lowering != 0 && len(c.machinesOf(c.survivors(p))) <= p.Quorum()
 }
 
 // changingCopies reports whether p has yet to get the cluster's number of replicas in sync, or its quorum.

@@ -62,7 +62,7 @@ func (c *Client) force(ctx context.Context, plan *recoveryPlan, say Progress) (r
 }
 
 func (c *Cluster) preparation(losses []*loss) (*failover.Order, error) {
-	order, load := &failover.Order{Introductions: c.View.Newcomers}, placement.Load(c.Targets())
+	order, load := &failover.Order{Introductions: c.View.Newcomers, Lowering: c.View.Lowering}, placement.Load(c.Targets())
 	for _, l := range losses {
 		id, p, target := l.partition.ID, l.partition, c.View.Goals[l.partition.ID].Target
 		if p.Phase != clustermap.Sealing && (!c.Heard(p.Leader.Node) || c.doubted(p)) {

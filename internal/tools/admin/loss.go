@@ -51,7 +51,7 @@ func (c *Cluster) stuck(p *clustermap.Partition) bool {
 	f := c.View.Failovers[p.ID]
 	_, stopped := failover.StoppedEntry(c.Map, p, f)
 	known := slices.DeleteFunc(c.survivors(p), c.isNewcomer)
-	return stopped || c.doubted(p) || failover.NeedsForce(c.Map, p, f) || len(c.machinesOf(known)) <= c.LeastQuorum(p) ||
+	return stopped || c.doubted(p) || failover.NeedsForce(c.Map, p, f) || len(c.machinesOf(known)) <= c.LeastQuorum(p) || c.awaitsLowering(p) ||
 		p.Phase == clustermap.Active && c.Node(p.Leader.Node).Down
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/controlplane/failover"
@@ -180,6 +181,27 @@ func TestRecoveryUsesASpareOnADeadReplicasMachine(t *testing.T) {
 	order := must(c.preparation([]*loss{c.assess(c.Partitions[0])}))(t)
 	if len(order.Retargets) != 1 || !slices.Equal(order.Retargets[0].Goal.Target, placement.Target{1, 2, 4}) {
 		t.Errorf("recovery orders %+v; want n4 in the place of n3", order)
+	}
+}
+
+func TestTwoMachinesOfFiveGoOnWithThreeCopiesOnlyByARecovery(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 5)
+	cluster := must(f.client.Init(f.ctx, InitOptions{Nodes: 5, Partitions: 1, Copies: 5, IDRetention: time.Minute}, f.log))(t)
+	for _, name := range cluster.Locate(cluster.Partitions[0]).Backups[1:] {
+		f.stops[name]()
+	}
+	f.await("the loss", func(s *Status) bool { return len(s.Unavailable) == 1 && len(s.Unavailable[0].WaitsFor) == 3 })
+	must(f.client.Submit(f.ctx, &failover.Order{Copies: 3}))(t)
+	f.await("the reason", func(s *Status) bool { return len(s.Unavailable) == 1 && s.Unavailable[0].Reason == reasonLowering })
+	if err := f.client.Recover(f.ctx, f.options(false), f.log); err == nil {
+		t.Error("a dry run let the quorum fall")
+	}
+	if err := f.client.Recover(f.ctx, f.options(true), f.log); err != nil {
+		t.Fatal(err)
+	}
+	if p := must(f.client.Fetch(f.ctx))(t).Partitions[0]; p.Quorum() != 1 {
+		t.Errorf("the quorum is %d", p.Quorum())
 	}
 }
 
