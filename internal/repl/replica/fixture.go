@@ -51,6 +51,11 @@ func (f Fixture) SetLevels(logged, inMap clustermap.Level) {
 	f.lead.settings.Level, f.host.settings.Level = logged, inMap
 }
 
+// SetRole sets the cluster's.
+func (f Fixture) SetRole(role clustermap.Role) {
+	f.host.clusterMap.Standby.Role, f.host.closed = role, !role.ServesClients()
+}
+
 // SetReady says whether the primary itself counts as ready.
 func (f Fixture) SetReady(ready bool) { f.readiness.ready = ready }
 
