@@ -30,6 +30,8 @@ type pager struct {
 	nextPage, freed uint64
 	edits           []*edit // those beyond its length are kept for reuse
 	held            []byte  // a stack of pages
+	// lastPut is the leaf of the last item that was put, while that is among the edits and has not been split.
+	lastPut *edit
 }
 
 type edit struct {
@@ -110,7 +112,7 @@ func (p *pager) flush() {
 	for _, e := range p.edits {
 		p.pages.Write(e.number, e.page, e.oldSize)
 	}
-	p.edits = p.edits[:0]
+	p.edits, p.lastPut = p.edits[:0], nil
 }
 
 func (p *pager) flushIfFull() {

@@ -42,7 +42,7 @@ var idleStreams = sync.Pool{New: func() any { return new(Stream) }}
 
 func take(pages Pages) *Stream {
 	s := idleStreams.Get().(*Stream)
-	*s = Stream{pager: pager{pages, FixedPages, 0, s.edits[:0], s.held}, stored: s.stored[:0], scratch: s.scratch, newPart: s.newPart}
+	*s = Stream{pager: pager{pages, FixedPages, 0, s.edits[:0], s.held, nil}, stored: s.stored[:0], scratch: s.scratch, newPart: s.newPart}
 	s.entries, s.groups = tree{&s.pager, entriesRoot, 0}, tree{&s.pager, groupsRoot, 0}
 	return s
 }
@@ -173,13 +173,33 @@ func (s *Stream) Add(id ID) {
 		s.scratch = appendNumbers(append(s.scratch[:0], inPages), s.nextPage-partsOf(s.newBytes), uint64(s.newBytes))
 	}
 	s.entries.put(id.name(), s.scratch)
+	s.noteAdded(id, s.newBytes)
+	s.newPart, s.newBytes = s.newPart[:0], 0
+}
+
+func (s *Stream) noteAdded(id ID, size int) {
 	if s.Len() == 1 {
 		s.first = id
 	}
 	s.top, s.Last = id, Later(s.Last, id)
 	s.Added++
-	s.bodyBytes += int64(s.newBytes)
-	s.newPart, s.newBytes = s.newPart[:0], 0
+	s.bodyBytes += int64(size)
+}
+
+// Append is Extend and Add for a stream whose IDs have only ever risen. It must come before any other change. A run of them spares most entries the way down the tree.
+func (s *Stream) Append(id ID, body []byte) {
+	const itemOverhead = 24
+	leaf := s.lastPut
+	if leaf == nil || len(body) > longestInLeaf || len(leaf.page)+len(body)+itemOverhead > PageBytes {
+		s.Extend(body)
+		s.Add(id)
+		return
+	}
+	s.pages.Visit(1)
+	s.scratch = append(append(s.scratch[:0], inLeaf), body...)
+	leaf.insert(leaf.count(), id.name(), s.scratch)
+	s.entries.count++
+	s.noteAdded(id, len(body))
 }
 
 // Entry finds one.

@@ -202,3 +202,29 @@ func TestACommandOnALongStreamTouchesFewPages(t *testing.T) {
 		}
 	}
 }
+
+func TestAppendWritesThePagesThatAddWould(t *testing.T) {
+	quick, slow, random, last := newPages(t), newPages(t), rand.New(rand.NewPCG(1, 2)), uint64(0)
+	for range 100 {
+		bodies := make([][]byte, random.IntN(600))
+		for i := range bodies {
+			bodies[i] = bytes.Repeat([]byte{byte(i)}, 1+random.IntN(1<<random.IntN(11)))
+		}
+		write := func(add func(*Stream, ID, []byte)) func(*Stream) {
+			return func(s *Stream) {
+				for i, body := range bodies {
+					add(s, ID{1, last + uint64(i) + 1}, body)
+				}
+				s.Trim(s.Len() / 10)
+			}
+		}
+		quick.do(write((*Stream).Append))
+		slow.do(write(func(s *Stream, id ID, body []byte) { s.Extend(body); s.Add(id) }))
+		if last += uint64(len(bodies)); !maps.EqualFunc(quick.content, slow.content, bytes.Equal) {
+			t.Fatalf("the pages differ after %d entries", last)
+		}
+	}
+	if quick.reads*4 > slow.reads {
+		t.Errorf("Append has read %d pages, and Add %d", quick.reads, slow.reads)
+	}
+}

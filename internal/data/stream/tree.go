@@ -70,7 +70,10 @@ func (t *tree) putUnder(number uint64, name, value []byte) (right *edit) {
 		t.count++
 	}
 	leaf.insert(at, name, value)
-	return t.splitIfFull(leaf, at)
+	if right, t.lastPut = t.splitIfFull(leaf, at), leaf; right != nil {
+		t.lastPut = nil
+	}
+	return right
 }
 
 // splitIfFull leaves a page full if its newest item is its last, since the next ones are likely to follow that.

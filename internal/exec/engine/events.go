@@ -16,7 +16,7 @@ import (
 // This file tells of changes, by keyspace notifications and in the outbox of the feeds. Both are part of the Tx.
 // So every replica makes the same, and whatever is rolled back or never run tells nothing: a vote, a provisional pop or a retry.
 
-const errFeedIsReadOnly command.Error = "ERR keys that start with tallow-feed: belong to feeds, and take no writes but those of consumer groups"
+const errFeedIsReadOnly command.Error = "ERR this key belongs to a feed, and takes no writes but those of consumer groups"
 
 // eventBuffers are working memory for one change.
 type eventBuffers struct{ feedIDs, change []byte }
@@ -26,7 +26,7 @@ func (x *execution) runTelling(cmd *command.Command, events *clustermap.Events) 
 	isFed := false
 	for i := range x.lifetimes {
 		name := cmd.KeyAt(i)
-		if len(events.Feeds) > 0 && feed.IsStreamKey(name) && !mayUseFeed(cmd, i) {
+		if feed.IsStreamOf(events, name) && !mayUseFeed(cmd, i) {
 			x.out.Error(errFeedIsReadOnly)
 			return
 		}

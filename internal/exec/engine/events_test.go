@@ -253,8 +253,9 @@ func TestStreamTakesEachChangeOnceOrShowsAGap(t *testing.T) {
 	deliver(`1 incr ["k"] 1`, `2 incr ["k"] 2`)
 	home.put(stale)
 	for _, line := range []string{"DEL " + feedStream, "XADD " + feedStream + " * a b", "XTRIM " + feedStream + " MAXLEN 0", "EXPIRE " + feedStream + " 1"} {
-		home.expect(line, "-ERR keys that start with tallow-feed:")
+		home.expect(line, "-ERR this key belongs to a feed")
 	}
+	home.expect("DEL tallow-feed:{former.0}", ":0")
 
 	home.do("FLUSHALL")
 	source = lost

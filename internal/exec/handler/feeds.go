@@ -83,13 +83,13 @@ func (w *feedWriter) add(time int64, record []byte) {
 	in := w.inbox
 	w.endsInGap = op == feed.Gap
 	in.LastTime, in.Count, in.Gaps = max(in.LastTime, uint64(time)), in.Count+1, in.Gaps+uint64(oneIf(w.endsInGap))
-	w.Extend(record)
-	w.Add(stream.ID{Time: in.LastTime, Seq: in.Count})
+	w.Append(stream.ID{Time: in.LastTime, Seq: in.Count}, record)
 }
 
-// trim leaves a gap in place of the oldest records (F5).
+// trim leaves a gap in place of the oldest records (F5). A restored stream that is far too long shrinks in steps, which no limit refuses.
 func (w *feedWriter) trim(most int64) {
-	excess, count := w.BodyBytes()+int64(w.Len())*recordOverhead-most, 0
+	const mostTrimmed = 8 << 20
+	excess, count := min(w.BodyBytes()+int64(w.Len())*recordOverhead-most, mostTrimmed), 0
 	if excess <= 0 {
 		return
 	}

@@ -22,11 +22,18 @@ func ShardOf(f *clustermap.Feed, key []byte) int {
 	return int(clustermap.SlotOf(key)) % f.Shards
 }
 
-// IsStreamKey reports whether a name is set aside for feeds.
-func IsStreamKey(name []byte) bool { return bytes.HasPrefix(name, []byte(streamPrefix)) }
+// IsStreamOf reports whether a name is set aside for one of some feeds.
+func IsStreamOf(events *clustermap.Events, name []byte) bool {
+	rest, isSetAside := bytes.CutPrefix(name, []byte(streamPrefix+"{"))
+	if !isSetAside {
+		return false
+	}
+	feedName, _, _ := bytes.Cut(rest, []byte("."))
+	return events.FeedNamed(string(feedName)) != nil
+}
 
 // IsOwnKey reports whether a key is a feed's stream, or a draft of an import or a restore. Nothing is told of those.
 func IsOwnKey(name []byte) bool {
 	return bytes.HasPrefix(name, []byte("tallow-")) &&
-		(IsStreamKey(name) || bytes.HasPrefix(name, []byte("tallow-import:")) || bytes.HasPrefix(name, []byte("tallow-restore:")))
+		(bytes.HasPrefix(name, []byte(streamPrefix)) || bytes.HasPrefix(name, []byte("tallow-import:")) || bytes.HasPrefix(name, []byte("tallow-restore:")))
 }

@@ -311,7 +311,7 @@ func TestGroupsReadOnlyTheFeedsThatTheirUsersMay(t *testing.T) {
 	clerk := connect(t, gateway.Addr)
 	clerk.expect("AUTH clerk secret", "+OK")
 	clerk.expect("XREAD STREAMS tallow-feed:{all.0} 0", "-NOPERM")
-	clerk.expect("XADD tallow-feed:{orders.0} * op forged", "belong to feeds")
+	clerk.expect("XADD tallow-feed:{orders.0} * op forged", "belongs to a feed")
 	r.do("XGROUP CREATE tallow-feed:{orders.0} clerks $")
 	clerk.send(strings.Fields("XREADGROUP GROUP clerks ann BLOCK 0 STREAMS tallow-feed:{orders.0} >")...)
 	r.do("SET secret 1")
@@ -322,5 +322,44 @@ func TestGroupsReadOnlyTheFeedsThatTheirUsersMay(t *testing.T) {
 	}
 	if acknowledged := r.do("XACK tallow-feed:{orders.0} clerks " + records[0].entry).Int; acknowledged != 1 {
 		t.Fatalf("%d records were pending", acknowledged)
+	}
+}
+
+// The reader has seen changes that the recovery undoes. The same offsets of the outbox must not hide those that take their place.
+func TestFeedGoesOnBehindAGapAfterAForcedRecovery(t *testing.T) {
+	const stream = "tallow-feed:{coins.0}"
+	r := start(t, testcluster.Options{})
+	r.MustRun("feed", "create", "coins", "--match", "coins")
+	r.do("INCR coins")
+	var rollBacks []func()
+	for _, node := range r.Nodes {
+		node.Kill()
+		rollBacks = append(rollBacks, node.SaveDisk())
+	}
+	r.StartAll()
+	r.WaitHealthy()
+	for range 20 {
+		r.do("INCR coins")
+	}
+	cursor := r.follow(patiently(t), stream, "0", func(record record) bool { return record.reply != "21" })
+	for i, node := range r.Nodes {
+		node.Kill()
+		rollBacks[i]()
+	}
+	r.StartAll()
+	testcluster.Eventually(t, func() error {
+		_, _ = r.Run("recover")
+		_, err := r.Run("recover", "--accept-data-loss")
+		return err
+	})
+	r.WaitHealthy()
+	r.do("INCRBY coins 100")
+	var seen []string
+	r.follow(patiently(t), stream, cursor, func(record record) bool {
+		seen = append(seen, record.op+" "+record.reply)
+		return record.op != "incrby"
+	})
+	if len(seen) < 2 || seen[0] != "gap null" || seen[len(seen)-1] != "incrby 101" {
+		t.Fatalf("the reader has met %q", seen)
 	}
 }
