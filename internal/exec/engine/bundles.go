@@ -84,6 +84,9 @@ func (e *Engine) bundleLength(p *values.Partition, entries []call.Committed) int
 		if !keepsToKey(c, first.Call.Commands[0].Key) || e.readsOldID(p, c) || p.Blocks().LockOfPop(&c.Call) != nil {
 			return length
 		}
+		if length > 0 && !c.Writes && next.Reply != nil && entries[length-1].Call.Writes && e.IsShared(p.ID()) {
+			return length // a Tx that has changed a shared set can read it only by taking the tree back, and shutting out its other readers
+		}
 		if c.RequestID != nil {
 			digest := *digestOf(c)
 			word, bit := &seen[digest[0]/64], uint64(1)<<(digest[0]%64)

@@ -249,6 +249,27 @@ func TestBundleThatStopsShortKeepsItsEntries(t *testing.T) {
 	n.expect("ZCARD board; ZREVRANGE board 0 1; VERSION board", fmt.Sprintf(`*[:20002 *["bob" "ann"] :%d]`, run[1].Entry.Seq))
 }
 
+func TestALoggedReadOfASharedSetBeginsABundleWhereItIsAnswered(t *testing.T) {
+	for isPrimary, want := range map[bool]int{true: 2, false: 4} {
+		n := newNode(t, engine.Options{})
+		n.slice.Time = time.Hour
+		n.fillSharedBoard(5000)
+		var run []call.Committed
+		for _, line := range []string{"ZADD board 1e9 ann", "ZADD board 2e9 bob", "ZREVRANK board ann", "ZADD board 3e9 cy"} {
+			entry := n.nextEntry(requestFor(strings.Fields(line)...).Payload)
+			n.log, run = append(n.log, entry), append(run, call.Committed{Entry: &entry, Call: call.New(entry.Payload)})
+			if isPrimary {
+				run[len(run)-1].Reply = new(call.Reply)
+			}
+		}
+		n.onCore(func() {
+			if applied, err := n.engine.ApplyBundle(testPartition, run, &n.slice); applied != want || err != nil {
+				t.Errorf("applied %d entries, not %d, with error %v", applied, want, err)
+			}
+		})
+	}
+}
+
 // describe returns a reply as text. An entry that was skipped has none.
 func (n *node) describe(reply *call.Reply) string {
 	if len(reply.Body) == 0 && reply.More == nil {

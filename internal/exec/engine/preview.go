@@ -59,6 +59,7 @@ func (e *Engine) addAccess(next call.Previewed, cmd *command.Command) {
 	e.accesses = append(e.accesses, values.Access{Partition: next.Partition, Key: cmd.Key, Writes: next.Committed})
 	switch access := &e.accesses[len(e.accesses)-1]; {
 	case next.Writes && !next.Committed:
+	case next.Committed && !next.Writes: // a backup will skip it, and the walk to its ranks would wait for the tree's thread
 	case cmd.Spec.Is(command.RunsScript):
 		e.habits.describe(cmd, access)
 	default:
