@@ -25,6 +25,7 @@ type core struct {
 	output  output
 	// full says which partitions want no more requests. Any goroutine may read it.
 	full  [clustermap.SlotCount]atomic.Bool
+	pace  pace
 	inbox inbox
 	taken events // what the inbox last held
 	loop  *wait.Loop
@@ -118,7 +119,9 @@ func (n *Node) takeTurn() (more bool) {
 	}
 	n.taken.clear()
 	n.deliver()
-	n.busy += time.Since(n.started) - began
+	ended := time.Since(n.started)
+	n.busy += ended - began
+	n.noteTurn(began, ended)
 	return more
 }
 

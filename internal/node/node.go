@@ -328,6 +328,7 @@ func (n *Node) adoptMap(next *clustermap.Map) {
 	raise(n.edge.hasMap)
 	n.engine.SetIDRetention(next.IDRetention)
 	n.engine.SetRestore(next.Restore)
+	n.noteTakeovers(previous, next)
 	n.host.SetMap(next)
 	n.updateDialers()
 	n.adjustPuller(next)

@@ -172,6 +172,9 @@ func (op *Call) submit(payload []byte, write, given, brief bool) {
 	} else {
 		op.Allowance = &ln.allowance
 	}
+	if !write && op.Behind && ln.worker.isSparingCore(op.Partition) {
+		ln.pipe.AwaitWrites(&op.Command)
+	}
 	if op.IsPart() || op.Pass(brief) {
 		ln.worker.add(&op.Request)
 	}

@@ -53,6 +53,8 @@ type Backend struct {
 	NewSpeculator func() func([]*call.Request)
 	// IsShared goes with NewSpeculator. It reports whether some of a partition's reads can run speculatively, and takes no lock.
 	IsShared func(clustermap.PartitionID) bool
+	// IsBehind goes with it too. It reports whether the core has lately had more to do than it can at once.
+	IsBehind func() bool
 }
 
 // A Forwarder is a handler whose calls are run by something that does not look at their Request.

@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"lanternfall.example/tallow/internal/base/buffers"
 	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -37,14 +38,36 @@ func (op *Call) refuseForOverload() {
 		op.AnswerShared(overloadedReply)
 	case run != nil && ln.pipe.Merge(&run.Command, &op.Command):
 		ln.pipe.Settle(&op.Command, command.Overloaded, ln.worker.now)
-		run.Reply.Body = append(run.Reply.Body, overloadedReply...)
-		run.Hold(len(overloadedReply))
+		run.addRefusal()
 		ln.worker.countShed(op.spec)
 		op.Release()
 	default:
 		ln.shedRun = op
 		op.AnswerRendered(append(op.Reply.Body[:0], overloadedReply...))
 	}
+}
+
+func (op *Call) addRefusal() {
+	op.Reply.Body = append(buffers.Grow(op.Reply.Body, len(overloadedReply)), overloadedReply...)
+	op.Hold(len(overloadedReply))
+}
+
+// IsShedding reports whether a command has been refused for overload, and that reply has yet to be sent.
+func (ln *Line) IsShedding() bool { return ln.shedRun != nil }
+
+// JoinRun refuses the next command without a call, if [pipeline.Pipeline.JoinRun] can. The line must be shedding.
+func (ln *Line) JoinRun(spec *command.Spec, key []byte) (refused bool) {
+	var staging command.Staging
+	if spec.Is(command.Write) {
+		staging.AddWrite(spec.Flags)
+	}
+	if ln.closed || !ln.pipe.JoinRun(&ln.shedRun.Command, clustermap.SlotOf(key), staging.Stage()) {
+		return false
+	}
+	ln.shedRun.addRefusal()
+	ln.worker.counters.Joined.Add(1)
+	ln.worker.counters.NoteRejection(spec)
+	return true
 }
 
 // NoteOverload is told of each request that is refused for overload, other than for following another.

@@ -81,6 +81,11 @@ func (w *Worker) startSpeculating() {
 	}
 }
 
+// isSparingCore reports whether a partition's reads should wait until they can run speculatively, if they can't yet.
+func (w *Worker) isSparingCore(partition clustermap.PartitionID) bool {
+	return w.maySpeculate != nil && w.host.IsBehind() && w.maySpeculate(partition)
+}
+
 func (w *Worker) readClock() { w.now = w.host.Clock() }
 
 // BeginInput, NoteQueue, EndInput, Post and Turn are those of [transport.Worker].

@@ -28,6 +28,10 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 		c.ahead.overflow.add(command.Lookup(args[0]), args)
 		return true
 	}
+	if c.IsShedding() && c.joinsRun(args) {
+		c.worker.stats.Commands.Add(1)
+		return true
+	}
 	parsed := &c.worker.parsed
 	var err error
 	*parsed, err = command.Parse(args)
@@ -99,6 +103,21 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	}
 	c.endCommand()
 	return true
+}
+
+// joinsRun refuses a usual command that follows a refusal for overload, by its name and key alone. It reports whether it did.
+// Clients send each one several times, so at four times the limit there are a dozen for each that is served.
+func (c *Conn) joinsRun(args [][]byte) bool {
+	const unusual = command.Local | command.Wrapper | command.PerPartition | command.CarriesStep | command.FeedsCopies | command.Publishes
+	hasID := len(args) > 2 && command.IsWord(args[0], "once")
+	if hasID {
+		args = args[2:]
+	}
+	spec := command.Lookup(args[0])
+	if spec == nil || spec.Is(unusual) || spec.Keys.First != 1 || len(args) < 2 || spec.Is(command.Write) && !hasID {
+		return false
+	}
+	return !c.session.Transaction.Open() && !c.session.NeedsCheck() && c.doubtWait == nil && c.JoinRun(spec, args[1])
 }
 
 func (c *Conn) answerStranger(op *Call, parsed *command.Command, args [][]byte) {

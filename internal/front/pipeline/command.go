@@ -81,6 +81,8 @@ const (
 	holdsBack
 	// barsQueue is a spread block for whose end all later commands of its partition wait.
 	barsQueue
+	// awaitsWrites has been given to AwaitWrites.
+	awaitsWrites
 	// cancelled has been given to Owner.Cancel.
 	cancelled
 )

@@ -19,6 +19,7 @@ import (
 //	a message         writes                                      a subscriber could miss what it announces
 //	one that takes    ranges                                      a range that breaks off would lose all later replies
 //	a provisional pop commands to other partitions                its reply could be kept until its client has left
+//	a hot key's read  writes of its partition, on a busy core     it would go through the log, and slow that core further
 //	any               commands of its partition on another way    see ways.go
 //	any               commands with which a spread block overlaps see spread.go
 //
@@ -222,6 +223,9 @@ func (p *Pipeline) isBlocked(c *Command) bool {
 	if c.needs != 0 && p.open.has(c.needs) {
 		c.blocker = p.findBlocker(c)
 	}
+	if c.blocker == nil && c.Is(awaitsWrites) && p.open.has(anyWrite) {
+		c.blocker = findOwnWrite(c)
+	}
 	if c.blocker == nil && p.open.has(anyAside) {
 		c.blocker = p.findOtherWay(c)
 	}
@@ -232,6 +236,23 @@ func (p *Pipeline) isBlocked(c *Command) bool {
 		c.blocker.dependents = append(c.blocker.dependents, c.Partition)
 	}
 	return c.blocker != nil
+}
+
+// AwaitWrites may precede the Pass of a read, which then leaves only once the writes before it have returned.
+// That only spares the core, and each such read costs the commands behind it a commit. So a deep pipeline is left as it is.
+func (p *Pipeline) AwaitWrites(c *Command) {
+	if p.mode == Ordered && p.open.has(anyWrite) && len(p.queues[c.Partition].waiting) < mostWaiting {
+		c.traits |= awaitsWrites
+	}
+}
+
+func findOwnWrite(c *Command) *Command {
+	for earlier, left := c.older, mostSearched; earlier != nil && left > 0; earlier, left = earlier.older, left-1 {
+		if earlier.Write && earlier.Is(routed) && earlier.Partition == c.Partition {
+			return earlier
+		}
+	}
+	return nil
 }
 
 // findBlocker returns the latest such command, which is likely to be the last to end.

@@ -206,6 +206,28 @@ func (p *Pipeline) stopAll(c *Command, refusal Refusal) {
 	p.refuseLater(c, func(*Command) bool { return true })
 }
 
+// JoinRun spares the next command all the steps from Add on, if they would end with a Merge into a run of refusals for overload.
+// That command must read or have a request ID. JoinRun reports whether it has numbered it, and the owner then extends the run's reply.
+func (p *Pipeline) JoinRun(run *Command, slot clustermap.Slot, stage command.Stage) bool {
+	if p.mode != Ordered || p.replies.tail != run || p.since == 0 || p.since > p.count || p.IsPatient(0) {
+		return false
+	}
+	refusal := Refusal{Kind: command.Overloaded}
+	switch latest, next := (record{refusal, p.count}), (record{refusal, p.count + 1}); {
+	case p.barrier == latest:
+		p.barrier = next
+	case run.Is(routed) && run.Slot == slot && p.byPartition[run.Partition] == latest:
+		p.byPartition[run.Partition] = next
+	default:
+		return false
+	}
+	p.count++
+	if p.anywhere, p.highest = p.count, p.count; stage != command.NoStage {
+		p.failedWrites[stage] = p.count
+	}
+	return true
+}
+
 // StopPushes is for a write that is too large to take. It refuses the pushes and messages that follow it.
 func (p *Pipeline) StopPushes(c *Command) {
 	if p.mode == Ordered {

@@ -283,7 +283,10 @@ func (w *world) dispatch(r *request) {
 		return
 	}
 	c.Write = r.kind.isWrite()
-	if p.Start(c); r.kind == spanningWrite || p.Pass(c, r.kind == briefRead || r.kind == message) {
+	if p.Start(c); !c.Write && r.index%3 == 0 {
+		p.AwaitWrites(c)
+	}
+	if r.kind == spanningWrite || p.Pass(c, r.kind == briefRead || r.kind == message) {
 		w.passOn(r)
 	}
 }

@@ -83,6 +83,7 @@ func (b *fakeBackend) IsFull(p clustermap.PartitionID) bool { return b.full[p].L
 func (*fakeBackend) Conclude(twophase.Step) {}
 
 func (*fakeBackend) IsShared(clustermap.PartitionID) bool { return false }
+func (*fakeBackend) IsBehind() bool                       { return false }
 
 func (*fakeBackend) NewSpeculator() func([]*call.Request) { return func([]*call.Request) {} }
 

@@ -31,6 +31,22 @@ func TestRunsOfRefusalsKeepEveryReplyInPlace(t *testing.T) {
 	})
 }
 
+func TestCommandsThatJoinARunOfRefusalsAreCountedAndHoldBackAPush(t *testing.T) {
+	inEveryVariant(t, conn.Config{}, func(t *testing.T, f *fixture) {
+		c := f.dial()
+		f.backend.full[partitionOf("b")].Store(true)
+		c.converse(once("SET c 0"), "+OK")
+		release := f.backend.hold("c") // so that no reply leaves before all have arrived
+		c.send("GET c", "GET b", "GET b", once("SET b 1"), "GET b", "GET c", "RPUSH c job")
+		f.eventually("they are refused", func() bool { return f.Stats().Commands == 8 })
+		release()
+		c.expect(`"0"`, refusal, refusal, refusal, refusal, `"0"`, "-"+command.ErrOutOfTurn.Error())
+		if stats := f.Stats(); stats.Joined != 3 || stats.Overloaded != 4 {
+			t.Errorf("%d of %d refusals have joined the first", stats.Joined, stats.Overloaded)
+		}
+	})
+}
+
 // A resting connection is not read between visits, so a refusal could otherwise leave while the next write lies unread.
 func TestAWriteThatLayUnreadDoesNotPassARefusal(t *testing.T) {
 	if runtime.GOOS != "linux" {

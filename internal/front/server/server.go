@@ -30,6 +30,8 @@ type Backend interface {
 	NewSpeculator() func([]*call.Request)
 	// IsShared is [calls.Backend.IsShared].
 	IsShared(partition clustermap.PartitionID) bool
+	// IsBehind is [calls.Backend.IsBehind].
+	IsBehind() bool
 	// Post runs f on the core soon, and never waits. The server reads and closes each [call.Stream] this way.
 	Post(f func())
 	// Conclude takes the verdict on a provisional pop to the primary of its slot, whichever node that is. It never waits.
@@ -89,18 +91,19 @@ func New(config conn.Config, backend Backend) *Server {
 		Open:    func(c *conn.Conn) conn.Handler { return &handler{server: s, conn: c, unsampled: rand.N(sampleEvery)} },
 		Info:    s.infoSections,
 		Cluster: true,
-		Backend: calls.Backend{Submit: backend.Submit, Explain: s.explain, Post: backend.Post, NewSpeculator: backend.NewSpeculator, IsShared: backend.IsShared},
+		Backend: calls.Backend{Submit: backend.Submit, Explain: s.explain, Post: backend.Post, NewSpeculator: backend.NewSpeculator, IsShared: backend.IsShared, IsBehind: backend.IsBehind},
 	})
 	return s
 }
 
 // Stats returns the server's counters.
 func (s *Server) Stats() Stats {
+	totals := s.Recorder().Totals()
 	return Stats{
-		Totals:      s.Recorder().Totals(),
+		Totals:      totals,
 		Moved:       s.moved.Load(),
 		Unavailable: s.unavailable.Load(),
-		Overloaded:  s.overloaded.Load(),
+		Overloaded:  s.overloaded.Load() + totals.Joined,
 		Unknown:     s.unknown.Load(),
 	}
 }

@@ -117,6 +117,9 @@ func (r *Recorder) errorSections() []session.Section {
 			counts[code] += *count
 		}
 		errors.mu.Unlock()
+		if joined := r.shards[i].Joined.Load(); joined > 0 {
+			counts["TRYAGAIN"] += int64(joined)
+		}
 	}
 	section, total := session.Section{Name: "Errorstats"}, int64(0)
 	for _, code := range slices.Sorted(maps.Keys(counts)) {

@@ -46,6 +46,7 @@ type Totals struct {
 	Evicted        uint64 // connections closed for stalling, or for idling at the connection limit
 	ProtocolErrors uint64
 	Commands       uint64
+	Joined         uint64 // see Shard
 	Receives       uint64 // reads of a socket that brought input
 	BytesIn        uint64
 	BytesOut       uint64
@@ -56,6 +57,8 @@ type Totals struct {
 // A Shard is one event loop's share of the counts.
 type Shard struct {
 	Evicted, ProtocolErrors, Commands, Receives, BytesIn, BytesOut atomic.Uint64
+	// Joined counts the commands that were refused for overload unparsed, and that NoteError is not told of.
+	Joined atomic.Uint64
 	// Stages is the whole server's.
 	Stages *stages.Table
 
@@ -104,6 +107,7 @@ func (r *Recorder) Totals() Totals {
 		totals.Evicted += s.Evicted.Load()
 		totals.ProtocolErrors += s.ProtocolErrors.Load()
 		totals.Commands += s.Commands.Load()
+		totals.Joined += s.Joined.Load()
 		totals.Receives += s.Receives.Load()
 		totals.BytesIn += s.BytesIn.Load()
 		totals.BytesOut += s.BytesOut.Load()

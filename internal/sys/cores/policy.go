@@ -108,6 +108,15 @@ type policy struct {
 	rememberedAt time.Time
 	// meanWork covers the last ten windows or so. Those without clients count as idle.
 	meanWork float64
+	// meanMain is the main thread's own work in that time, as a backup too.
+	meanMain float64
+}
+
+// expectClients starts the threads that a busy backup will need once the clients find it. Measuring would take two windows.
+func (p *policy) expectClients() {
+	if p.meanMain >= workToSpin {
+		p.needs[0] = max(p.needs[0], threadsIfSaturated)
+	}
 }
 
 // A share is the part of its machine that a node can count on.
@@ -140,6 +149,7 @@ func (p *policy) decide(now time.Time, w work, s share) {
 	p.Threads = min(max(p.needs[0], p.needs[1]), s.allows(p.Threads))
 	p.Assisted = s.idle >= idleToAssist
 	p.meanWork += (w.forClients() - p.meanWork) / 10
+	p.meanMain += (w.main - p.meanMain) / 10
 	p.Spins = p.meanWork >= workToSpin && s.cores >= coresToSpin
 	maySpin := min(mostSpinning, int(s.cores+slack)-coresBesideSockets)
 	p.SocketsSpin = p.Spins && p.Threads > 0 && p.Threads <= maySpin

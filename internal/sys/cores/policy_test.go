@@ -53,6 +53,20 @@ func TestThreadsComeWithinOnePeakAndStayForTheNext(t *testing.T) {
 	}
 }
 
+func TestOnlyABusyBackupStartsThreadsBeforeItsClientsCome(t *testing.T) {
+	for main, want := range map[float64]int{0.05: 0, 0.5: threadsIfSaturated} {
+		m := model{share: share{cores: 16}}
+		m.run(time.Second, work{main: main})
+		m.expectClients()
+		if m.run(window, work{main: main}); m.Threads != want {
+			t.Errorf("with %v cores of work it has %d threads, not %d", main, m.Threads, want)
+		}
+		if m.run(2*memory, work{main: main}); m.Threads != 0 {
+			t.Errorf("it keeps %d threads although no client has come", m.Threads)
+		}
+	}
+}
+
 func TestThreadsKeepToTheNodesShareOfItsMachine(t *testing.T) {
 	for name, test := range map[string]struct {
 		use   cpu.Use

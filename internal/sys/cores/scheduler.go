@@ -38,6 +38,9 @@ func NewScheduler() *Scheduler {
 // WorkedOnSockets counts time spent on clients' sockets. Any goroutine may call it.
 func (s *Scheduler) WorkedOnSockets(duration time.Duration) { s.sockets.Add(int64(duration)) }
 
+// ExpectClients says that the node is taking over a hot key.
+func (s *Scheduler) ExpectClients() { s.policy.expectClients() }
+
 // Plan ends a pass of the main goroutine, and takes its other work in that. There must be several a second.
 func (s *Scheduler) Plan(now time.Time, worked time.Duration) Plan {
 	s.main += worked

@@ -54,6 +54,9 @@ func (l *Loop) Unwatch(fd int32) {
 // Wake brings on a turn. Any goroutine may call it.
 func (l *Loop) Wake() { l.poller.Wake() }
 
+// ExpectClients says that the node is taking over a hot key. It must be called on the loop.
+func (l *Loop) ExpectClients() { l.scheduler.ExpectClients() }
+
 // SocketThreads returns how many are in use. Any goroutine may call it.
 func (l *Loop) SocketThreads() int { return int(l.inUse.Load()) }
 

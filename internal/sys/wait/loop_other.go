@@ -25,6 +25,9 @@ func (l *Loop) Wake() { l.bell.Ring() }
 // Spun is always zero here.
 func (*Loop) Spun() time.Duration { return 0 }
 
+// ExpectClients does nothing here.
+func (*Loop) ExpectClients() {}
+
 // SocketThreads is always zero here.
 func (*Loop) SocketThreads() int { return 0 }
 

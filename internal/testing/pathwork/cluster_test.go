@@ -162,6 +162,7 @@ func (c *cluster) Self() clustermap.NodeID              { return 1 }
 func (c *cluster) Time() int64                          { return time.Now().UnixMilli() }
 func (c *cluster) IsFull(clustermap.PartitionID) bool   { return false }
 func (c *cluster) IsShared(clustermap.PartitionID) bool { return false }
+func (c *cluster) IsBehind() bool                       { return false }
 func (c *cluster) NewSpeculator() func([]*call.Request) { return nil }
 
 func (c *cluster) Post(event func()) {
