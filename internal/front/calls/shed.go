@@ -48,7 +48,11 @@ func (op *Call) refuseForOverload() {
 }
 
 func (op *Call) addRefusal() {
-	op.Reply.Body = append(buffers.Grow(op.Reply.Body, len(overloadedReply)), overloadedReply...)
+	body := op.Reply.Body
+	if cap(body)-len(body) < len(overloadedReply) {
+		body = buffers.Grow(body, max(len(body), maxPooledBytes/2))
+	}
+	op.Reply.Body = append(body, overloadedReply...)
 	op.Hold(len(overloadedReply))
 }
 
