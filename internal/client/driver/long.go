@@ -274,7 +274,7 @@ const keptReplyBytes = 4 << 10
 // releaseReply tells the partition that it need not keep a write's reply. Only
 // this client knows the request ID, and it has the reply, so no retry will come.
 func (c *conn) releaseReply(r *request, reply Reply) {
-	if r.idKind == ownID && len(reply) > keptReplyBytes && !c.client.options.RedisCluster {
+	if r.idKind == ownID && !r.isMark && len(reply) > keptReplyBytes && !c.client.options.RedisCluster {
 		c.ask(r.dropReplyCommand(), ignoreReply)
 	}
 }

@@ -24,7 +24,7 @@ func (c *Call) IsMark() bool {
 func (c *Call) MayReplace(key []byte) bool {
 	for i := range c.Commands {
 		cmd := &c.Commands[i]
-		if !cmd.Changes() || cmd.Spec.Is(AddsScores) || cmd.Spec == zremSpec {
+		if !cmd.Changes() || cmd.Spec.Is(AddsScores) || cmd.Spec == zremSpec || cmd.Spec == dropReplySpec {
 			continue
 		}
 		if !cmd.HasKey || cmd.Spec.Is(RunsScript) && clustermap.SlotOf(cmd.Key) == clustermap.SlotOf(key) {
@@ -39,4 +39,4 @@ func (c *Call) MayReplace(key []byte) bool {
 	return false
 }
 
-var zremSpec = byName["zrem"]
+var zremSpec, dropReplySpec = byName["zrem"], byName["dropreply"]
