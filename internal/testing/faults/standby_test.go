@@ -20,7 +20,10 @@ import (
 	"lanternfall.example/tallow/internal/tools/admin"
 )
 
-const regionPartitions = 8
+const (
+	regionPartitions = 8
+	regionSecret     = "both-regions-know-this"
+)
 
 // A region is one cluster of a pair.
 type region struct {
@@ -35,7 +38,7 @@ func startRegions(t *testing.T, sourceNodes, standbyNodes int, env ...string) (s
 	t.Parallel()
 	start := func(nodes int) *region {
 		r := startRig(t, testcluster.Options{Nodes: nodes, Partitions: regionPartitions, Env: append([]string{
-			"TALLOW_MEMORY=512MiB", "TALLOW_KEEP_LOG=1MiB", "TALLOW_AUDIT_INTERVAL=1s", "TALLOW_LOG_LEVEL=debug", "TALLOW_CLUSTER_SECRET=both-regions-know-this"}, env...)})
+			"TALLOW_MEMORY=512MiB", "TALLOW_KEEP_LOG=1MiB", "TALLOW_AUDIT_INTERVAL=1s", "TALLOW_LOG_LEVEL=debug", "TALLOW_CLUSTER_SECRET=" + regionSecret}, env...)})
 		r.client = r.newClient()
 		return &region{rig: r}
 	}

@@ -86,8 +86,8 @@ func (h *mapHistory) partitionChanged(old, p *clustermap.Partition) {
 	case p.Epoch.Generation() > old.Epoch.Generation():
 		h.saw(recoveryForced)
 		// The controllers may forget a new generation before any node has acted on it.
-		// Ones on old folders may repeat a promotion within its second, which no node then acts on.
-		if since := h.histories[p.ID].since; !h.plan.amnesia || p.Epoch.Generation() <= since.Generation() && (h.source == nil || p.Epoch != since) {
+		// Ones on old folders may repeat a promotion, which no node then acts on.
+		if !h.plan.amnesia || p.Epoch.Generation() <= h.histories[p.ID].since.Generation() && old.Phase != clustermap.Following {
 			h.histories[p.ID].rewrite(p.Epoch)
 		}
 	case p.Epoch > old.Epoch && old.Phase == clustermap.Levelling:
