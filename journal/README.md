@@ -147,7 +147,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [one-instant](one-instant.md): Snapshots, their later entries and a cut give a backup one instant.
 - [shared-backups](shared-backups.md): Shares vote on one cut, and each resumes from a journal of checksums.
 - [archive](archive.md): An archive is the same parts, with a cut every second.
-- [standby](standby.md): A home zone orders each target. A standby is designed, and its cuts measured.
+- [standby](standby.md): A home zone orders each target. A standby holds its source's logs verbatim, and its instant is in the map.
 - [restore-leads](restore-leads.md): A restore keeps a hash's order, and the disk's reserve.
 - [follow](follow.md): A live import acts as the source's replica.
 - [users](users.md): Users live in the controllers' map.

@@ -70,9 +70,15 @@ func TestWrongOrdersLoseNothingAndAnInterruptedSwitchResumes(t *testing.T) {
 	east.MustRun("standby", "forget")
 	east.expect(":2", "INCR", "gold")
 
+	east.expect("+OK", "ACL", "SETUSER", "game", "on", ">secret", "~*", "+@all")
+	east.expect(`"e0e1f9fabfc9d4800c877a703b823ac0578ff8db"`, "SCRIPT", "LOAD", "return 1")
 	east.yieldTo(west)
 	east.leader().Restart()
 	west.MustRun("standby", "promote")
+	west.expect(":1", "EVALSHA", "e0e1f9fabfc9d4800c877a703b823ac0578ff8db", "1", "gold")
+	if reply, err := ask(west.Nodes[0], testcluster.Patience, "AUTH", "game", "secret"); string(reply.Bytes) != "OK" {
+		t.Fatalf("the source's user gets %s (%v)", reply, err)
+	}
 	west.expect(":3", "INCR", "gold")
 
 	east.awaitInstant()

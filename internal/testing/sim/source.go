@@ -47,8 +47,8 @@ func (w *world) startSource() *source {
 	}
 	own := &process{turn: func(event func()) { event() }}
 	// The slowest replicas read one entry from their logs in each sync's time, and must keep up.
-	w.repeat(own, max(4*w.plan.syncTime, pick[time.Duration](w.random, 10, 100)*time.Millisecond), func() { s.write(&s.logs[w.random.IntN(len(s.logs))]) })
-	w.repeat(own, pick[time.Duration](w.random, 50, 200)*time.Millisecond, s.cut)
+	w.repeat(own, max(4*w.plan.syncTime, pick(w.random, 10*time.Millisecond, 100*time.Millisecond)), func() { s.write(&s.logs[w.random.IntN(len(s.logs))]) })
+	w.repeat(own, pick(w.random, 50*time.Millisecond, 200*time.Millisecond), s.cut)
 	return s
 }
 
@@ -106,7 +106,7 @@ func (s *source) pull(n *node) {
 		return
 	}
 	for _, p := range s.partitionIDs() {
-		r, l := n.host.Host.Replica(p), &s.logs[p]
+		r, l := n.host.Replica(p), &s.logs[p]
 		if r == nil {
 			continue
 		}

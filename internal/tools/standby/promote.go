@@ -131,12 +131,12 @@ func (s *switchover) await(ctx context.Context, what string, willDo func(*cluste
 	return err
 }
 
-// awaitShortLag returns the source once it is in its ordinary role, and the standby is close behind by the source's clock.
+// awaitShortLag returns the source once all of it serves, and the standby is close behind by the source's clock.
 func (s *switchover) awaitShortLag(ctx context.Context) (source *admin.Cluster, err error) {
 	var lookErr error
-	err = s.await(ctx, "to catch up", func(instant *clustermap.Cut) bool {
+	err = s.await(ctx, "to be close behind a source that serves", func(instant *clustermap.Cut) bool {
 		source, lookErr = s.source.Glance(ctx)
-		return lookErr != nil || source.Standby.Role != clustermap.Promoting && source.View.Time-instant.Time <= switchLag.Milliseconds()
+		return lookErr != nil || source.Standby.Role != clustermap.Promoting && source.Unserved() == "" && source.View.Time-instant.Time <= switchLag.Milliseconds()
 	})
 	return source, errors.Join(err, lookErr)
 }
