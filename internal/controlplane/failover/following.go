@@ -77,18 +77,21 @@ func (e *edit) keepUp(u Upkeep) {
 		return
 	}
 	p := e.changePartition(u.Partition)
-	p.InSync, p.ExtraQuorum = u.InSync, uint8(quorumWith(e.Map, p, u.InSync)-1)
+	p.InSync, p.ExtraQuorum = u.InSync, uint8(e.quorumWith(p, u.InSync)-1)
 	if u.Arrived {
 		p.Replicas = slices.DeleteFunc(slices.Clone(p.Replicas), func(r clustermap.Replica) bool { return r.Leaving })
 	}
 }
 
-// quorumWith returns a Following partition's quorum with some set. It falls at once, and rises when all copies keep up.
-func quorumWith(m *clustermap.Map, p *clustermap.Partition, set []clustermap.Member) int {
-	if len(set) >= m.Copies() {
-		return m.Quorum()
+// quorumWith returns a Following partition's quorum with some set. It falls once enough nodes know that it may (R18), and rises when all copies keep up.
+func (s *State) quorumWith(p *clustermap.Partition, set []clustermap.Member) int {
+	switch {
+	case s.Lowering != 0:
+		return p.Quorum()
+	case len(set) >= s.Map.Copies():
+		return s.Map.Quorum()
 	}
-	return m.LeastQuorum(p)
+	return s.Map.LeastQuorum(p)
 }
 
 // setDiscard also renames the copy, so that nothing that the node has said of the old one counts.

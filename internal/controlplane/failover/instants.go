@@ -232,7 +232,7 @@ func (d *Director) upkeep(p *clustermap.Partition, instant *clustermap.Cut) Upke
 	} else {
 		u.Discard = d.nextToDiscard(p, instant)
 	}
-	if len(set) > 0 && (u.Arrived || !slices.Equal(set, p.InSync) || quorumWith(d.state.Map, p, set) != p.Quorum()) {
+	if len(set) > 0 && (u.Arrived || !slices.Equal(set, p.InSync) || d.state.quorumWith(p, set) != p.Quorum()) {
 		u.InSync = set
 	}
 	return u

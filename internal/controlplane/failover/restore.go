@@ -50,7 +50,7 @@ func (e *edit) stepRestore(step *RestoreStep) error {
 	}
 	if to.UnderWay() && to.Attempt != now.Attempt {
 		for _, p := range e.before.Partitions {
-			e.fence(p.ID, to.Generation)
+			e.fence(p.ID, to.Generation, control.Restoring)
 		}
 	}
 	return nil
@@ -74,8 +74,8 @@ func (e *edit) outlastRestore(r Retarget) {
 
 // fence moves a partition to a new epoch, of the given generation at least. It is
 // an ordinary failover, in which the primary is asked to succeed itself.
-func (e *edit) fence(id clustermap.PartitionID, generation uint32) {
+func (e *edit) fence(id clustermap.PartitionID, generation uint32, reason control.EndReason) {
 	p := e.partition(id)
-	e.depose(Deposal{Partition: id, Epoch: p.Epoch, Successor: p.Leader.Node, Reason: control.Restoring})
+	e.depose(Deposal{Partition: id, Epoch: p.Epoch, Successor: p.Leader.Node, Reason: reason})
 	e.seal(id, max(p.Epoch+1, clustermap.Epoch(generation)<<32|1), *e.Failovers[id])
 }

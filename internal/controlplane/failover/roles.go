@@ -8,6 +8,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
 )
 
 // This file has the orders that change a cluster's role in a pair. Each may be given twice.
@@ -249,7 +250,7 @@ func (e *edit) replace(order *Succession) error {
 	standby := e.takeRole(clustermap.Replaced)
 	standby.Peer, standby.Seeds, standby.Term, standby.Instant = order.Successor, order.Seeds, order.Term, nil
 	for _, p := range e.Map.Partitions {
-		e.fence(p.ID, 0) // so that a primary that has not heard is deposed
+		e.fence(p.ID, 0, control.Replaced) // so that a primary that has not heard is deposed
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ const (
 	Restoring
 	Recovering
 	Unwitnessed
+	Replaced
 )
 
 func (r EndReason) String() string {
@@ -29,7 +30,8 @@ func (r EndReason) String() string {
 		Restarted:       "its process was restarted",
 		CandidateFailed: "it was chosen to lead, and could not bring a backup level in time",
 		CannotCopy:      "it is leaving, and cannot reach the node that is to replace it",
-		Restoring:       "a restore has begun",
+		Restoring:       "the cluster is being closed for a restore, or to become a standby",
+		Replaced:        "the cluster's standby has been promoted",
 		Recovering:      "an operator ran `tallow recover`",
 		Unwitnessed:     "the controllers have all restarted, and hear too few of its backups to trust their map",
 	}[r]

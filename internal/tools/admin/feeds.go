@@ -70,9 +70,9 @@ type FeedStatus struct {
 	SilentShards int     `json:"silent_shards"`
 }
 
-// feeds asks the nodes only if there are any.
+// feeds asks the nodes only if there are any. A standby has no primaries to ask.
 func (c *Client) feeds(ctx context.Context, cluster *Cluster) (statuses []FeedStatus) {
-	if len(cluster.Events.Feeds) == 0 {
+	if len(cluster.Events.Feeds) == 0 || cluster.Standby.Role == clustermap.Follows {
 		return nil
 	}
 	events := c.surveyEvents(ctx, cluster)
