@@ -254,6 +254,8 @@ func TestStandbyKeepsUpThroughFaultsOnBothSides(t *testing.T) {
 func TestStandbyOutlastsACutLink(t *testing.T) {
 	source, standby := startRegions(t, 4, 3)
 	s := startSeason(source)
+	s.awaitPlay(source)
+	source.awaitTrimmed() // so that a move's newcomer starts from a snapshot
 	standby.follow(source)
 	cutLink := func() {
 		standby.awaitInstant()
@@ -263,12 +265,12 @@ func TestStandbyOutlastsACutLink(t *testing.T) {
 		source.outgrowLogs()
 	}
 
-	// The leases keep the logs. A drain's newcomers never had those, so the backups send them.
+	// The leases keep the logs. A primary that is new to its partition never had those, so the backups send them.
 	standby.expectSameData(source)
 	before := standby.bases()
 	cutLink()
-	drained := source.Primary(board)
-	source.MustRun("drain", drained.Name)
+	primary, first, second := source.replicas(board)
+	source.lead(board, source.Nodes[slices.IndexFunc(source.Nodes, func(node *process) bool { return node != primary && node != first && node != second })])
 	source.network.reset()
 	standby.expectSameData(source)
 	if copied := standby.bases() - before; copied > 0 {
@@ -282,7 +284,7 @@ func TestStandbyOutlastsACutLink(t *testing.T) {
 		node.Start()
 		source.awaitWhole()
 	}
-	source.awaitTrimmed(drained)
+	source.awaitTrimmed()
 	source.network.reset()
 	standby.expectSameData(source)
 	if standby.bases() == before {
@@ -294,14 +296,12 @@ func TestStandbyOutlastsACutLink(t *testing.T) {
 	s.expectExact(standby)
 }
 
-// awaitTrimmed returns once no node but an idle one has the log segments that it has now.
-func (r *region) awaitTrimmed(idle *process) {
+// awaitTrimmed returns once no node has the log segments that it has now.
+func (r *region) awaitTrimmed() {
 	r.t.Helper()
 	var old []string
 	for _, node := range r.Nodes {
-		if node != idle {
-			old = append(old, logSegments(node)...)
-		}
+		old = append(old, logSegments(node)...)
 	}
 	r.await("the logs are trimmed", func() bool {
 		r.outgrowLogs()
