@@ -63,9 +63,9 @@ func (k *Key) Reap() (_ Expiry, isTold bool) {
 }
 
 // awaitsReaping is false if only the disk could tell.
-func (p *Partition) awaitsReaping(name []byte, ownTime int64) bool {
+func (p *Partition) awaitsReaping(name []byte) bool {
 	l, known := p.peekKey(name)
-	return known && l.awaitsReaping(p.Events(), name, ownTime)
+	return known && l.awaitsReaping(p.Events(), name, p.State().OwnTime)
 }
 
 // walkUnreaped passes on no more of an expired key than will be told. An empty member of a set stands for any other value.

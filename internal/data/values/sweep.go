@@ -178,7 +178,7 @@ func (p *Partition) finishSweepStep(names [][]byte, next int64, nextKey []byte) 
 	if sweep.resumeAt = nil; putOff && len(names) == sweepKeys {
 		sweep.resumeAt = nextKey
 	}
-	isFree := func(name []byte) bool { return !p.isKeptFromSweep(name) } // or the next step would find the same keys
+	isFree := func(name []byte) bool { return p.Blocks().LockOn(name) == nil && !p.awaitsReaping(name) } // or the next step would find the same keys
 	hasMore := sweep.leftFields || len(names) == sweepKeys && slices.ContainsFunc(names, isFree)
 	sweep.running, sweep.behind, sweep.hashes = false, hasMore && p.hasExpiredKeys(), nil
 	sweep.debt = max(sweep.debt-len(names), 0)
@@ -200,8 +200,11 @@ func (p *Partition) deleteExpired(names [][]byte, next int64) (putOff bool) {
 	tx := p.write()
 	tx.leavesUnsettled = true // settling may wait for the disk
 	for _, name := range names {
-		if _, known := p.peekKey(name); !known || p.isKeptFromSweep(name) {
+		if l, known := p.peekKey(name); !known || p.Blocks().LockOn(name) != nil {
 			next = p.State().NextExpiry
+			continue
+		} else if l.awaitsReaping(p.Events(), name, p.State().OwnTime) { // as some key may at every step, which must still move on
+			next = earlier(next, l.sweepAt())
 			continue
 		}
 		k := tx.Key(name)
@@ -221,10 +224,6 @@ func (p *Partition) deleteExpired(names [][]byte, next int64) (putOff bool) {
 	tx.records.NextExpiry = earlier(next, p.sweep.earliestSet)
 	tx.End()
 	return putOff
-}
-
-func (p *Partition) isKeptFromSweep(name []byte) bool {
-	return p.Blocks().LockOn(name) != nil || p.Events() != nil && p.awaitsReaping(name, p.State().OwnTime)
 }
 
 func (k *Key) hasUnsavedSettling() bool {

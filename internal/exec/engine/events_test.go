@@ -201,6 +201,11 @@ func TestExpiryIsToldOnceWhateverEachReplicaHasSwept(t *testing.T) {
 	primary.takeRecords()
 	primary.sweep()
 	primary.expect("EXISTS s:text", ":0")
+	primary.onCore(func() {
+		if next := primary.engine.Store().Partition(testPartition).NextExpiry(); next < startTime+50 {
+			t.Errorf("the next sweep starts %d ms in, behind keys that are gone", next-startTime)
+		}
+	})
 	primary.replayOn(backup)
 	filled := newNode(t, engine.Options{})
 	filled.installFrom(backup)
