@@ -98,7 +98,7 @@ func (n *node) reapOverdue() {
 // sweep returns once the node's own sweep has passed all that has expired.
 func (n *node) sweep() {
 	n.call("SET", "sweep", "1", "PX", "900")
-	for swept := uint64(0); swept < 2; time.Sleep(time.Millisecond) { // that key, and one that expired before the feed
+	for swept := uint64(0); swept < 3; time.Sleep(time.Millisecond) { // that key, and the two that no feed follows
 		n.now += 1000
 		n.apply(n.nextEntry(nil), nil)
 		n.onCore(func() { swept = n.engine.Store().Stats().ExpiredKeys })
@@ -192,7 +192,7 @@ func TestExpiryIsToldOnceWhateverEachReplicaHasSwept(t *testing.T) {
 	primary.now += 5
 	primary.setEvents(feedOf("s:*"))
 	for _, line := range []string{
-		"SET s:text v PX 100", "SET s:overwritten w PX 101", "SADD s:set a b c", "PEXPIRE s:set 102", "SET s:renewed v PX 100", "PEXPIRE s:renewed 100000000",
+		"SET other v PX 20", "SET s:text v PX 100", "SET s:overwritten w PX 101", "SADD s:set a b c", "PEXPIRE s:set 102", "SET s:renewed v PX 100", "PEXPIRE s:renewed 100000000",
 		"HSET s:emptied a 1 b 2", "HPEXPIRE s:emptied 50 FIELDS 2 a b", "PEXPIRE s:emptied 103",
 		"HSET s:hash a 1 b 2", "HPEXPIRE s:hash 50 FIELDS 1 a", "HPEXPIRE s:hash 500 FIELDS 1 b", "PEXPIRE s:hash 104",
 	} {
