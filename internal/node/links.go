@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/wire"
@@ -84,11 +85,11 @@ func (n *Node) servePeer(conn *peer.Conn) {
 	}
 	switch purpose := conn.Remote().Purpose; {
 	case purpose == transfer.Purpose:
-		err = n.serveTransfers(conn)
+		err = unlessHungUp(n.serveTransfers(conn))
 	case conn.Remote().Level < clustermap.OldestLevel:
 		err = clustermap.ErrOldRelease
 	case purpose == control.CutPurpose:
-		err = n.serveCuts(conn)
+		err = unlessHungUp(n.serveCuts(conn))
 	case purpose == survey.Purpose:
 		err = survey.Serve(conn, n.answerSurvey)
 	case purpose == purposeUsers && !errors.Is(err, errOtherHistory): // an admin command may call too
@@ -122,6 +123,14 @@ func (n *Node) servePeer(conn *peer.Conn) {
 	if err != nil && !errors.Is(err, errUnexpectedSnapshot) {
 		n.logger.Warn("a peer connection failed", "from", conn.Remote().Sender, "address", conn.RemoteAddr(), "error", err)
 	}
+}
+
+// unlessHungUp is for a reader from outside the cluster, which may leave in the middle of an answer.
+func unlessHungUp(err error) error {
+	if errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
+		return nil
+	}
+	return err
 }
 
 // updateDialers keeps a link to each of the Host's peers. Of any two nodes, the

@@ -190,7 +190,8 @@ func (s *season) awaitPlay(r *region) {
 func (s *season) send(server, number int, id string) {
 	for current := s.region.Load(); current != nil && s.t.Context().Err() == nil; current = s.region.Load() {
 		ctx, cancel := context.WithTimeout(s.t.Context(), 2*time.Second)
-		once, err := current.Once(id), error(nil)
+		var err error
+		once := current.Once(id)
 		if number%2 == 0 {
 			_, err = once.Do(ctx, "ZINCRBY", board, 1, server)
 		} else {
@@ -279,11 +280,9 @@ func TestStandbyOutlastsACutLink(t *testing.T) {
 
 	// A restart ends a node's leases.
 	cutLink()
-	for _, node := range source.Nodes {
-		node.Stop()
-		node.Start()
-		source.awaitWhole()
-	}
+	source.KillAll()
+	source.StartAll()
+	source.awaitWhole()
 	source.awaitTrimmed()
 	source.network.reset()
 	standby.expectSameData(source)
