@@ -96,3 +96,35 @@ A tenth, a late report of a discarded copy, was not caught in 5,000, and has a u
 - Edges are recruited only after promotion, so an event is overloaded until they have filled.
 
 ## The data side
+
+The cutter and the follower of logs moved from the backup tool to `tap`, so archives and standbys share them. A request pays one test of a flag, and a request ID one comparison.
+
+| problem | built | other ways |
+| --- | --- | --- |
+| The log can't cut back without writing a replacement | Promotion cuts in memory, and again after each restart, while the log's last generation is the source's | A new kind of record would change the log's format for one use |
+| A source's forced recovery could reach the promotion's generation, and pulled entries then pass for new ones | Replicas take nothing above the generation that their controllers have seen | A margin of generations is only likely to do |
+| An old source's uncommitted tail may differ from its successor's log | It applies only what it has pulled, or what lies before an end that it holds | Cutting it back to its commit would save a copy, in a case that needs a deposed primary at the switch |
+| A move's newcomer lacks the log that a lagging reader needs | The reader asks the backups when the primary says so. Without that, one move cost three bases in the test, and with it none | Always reading backups would lag, since they hear of a commit only with later entries |
+| One stream has chunks of thousands of partitions | They are posted to the core without waiting, within a quarter of the memory for entries | Waiting would cost a turn for each |
+| Asking every replica four times a second costs the source three times the positions | Backups are asked every 2 s, only to keep their logs | |
+| A resend after an hour must find its reply, or still run if it was lost | The IDs' time stands at the instant until one retention after the order. It is in the marker's settings, and covers kept IDs | A longer retention would not have covered those |
+| In a switch, the successor runs every open pop | A primary takes verdicts until none is open, or an owner has had a second, and only then gives its end to a cut | A handover just passes them on, but its successor knows which were released |
+| A worker in `BLPOP` at a gateway, or a subscriber, waited for ever at the old source | Both are ended. Other requests are retried as in a failover, so a client can wait out a promotion | |
+
+Bases needed no flag for their stored replies: it is the backup tool that leaves those out, not the node.
+
+### Drills
+
+These ran on eight shared cores. The first has 80 ms between two network namespaces, by `scripts/delay`.
+
+| | |
+| --- | --- |
+| 4,096 partitions, a board of a million and 50,000 players, from four nodes to three | `follow` took 48 s with eight bases at a time in each node, which is one round trip for each. There are now sixteen. From untrimmed logs it took 3 s |
+| The lag there, under 100 matches a second | 0.5 to 1.4 s in seven looks of eight, and 2.8 s once. The cause of that one was not found |
+| The whole `promote` of a switch there | 1.8 and 1.9 s |
+| A promotion 45 s after the loss, with a retention of 20 s | Both resends counted once |
+| Ten switches under twelve workers that pop without IDs | 52,000 jobs, none lost or repeated |
+| Two pairs for 130 s each, which switched with a process killed, paused or wiped meanwhile, and lost their source every third time | Every score, wallet and digest exact |
+
+**A standby's log has no bound but its disk.** While a source partition lacks a primary, the others' entries pile up unapplied. A cramped node stops pulling, and can then reach no later cut until it has more room.
+Stopping sooner would only move that point, and giving the log up would trade a sound copy for a new one that may not fit either.

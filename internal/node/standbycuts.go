@@ -51,19 +51,20 @@ func (n *Node) serveCuts(conn *peer.Conn) error {
 	}
 }
 
-func (n *Node) takeCut(cutter *tap.Cutter, request control.CutRequest) (cut *clustermap.Cut, err error) {
+func (n *Node) takeCut(cutter *tap.Cutter, request control.CutRequest) (*clustermap.Cut, error) {
 	m := n.Map()
 	if m.Version < request.Map || !m.Created() {
 		return nil, errors.New("the node that takes the cuts has an old map")
 	}
-	for knowsBusiest := false; ; time.Sleep(tap.SurveyInterval) {
-		if knowsBusiest, err = n.surveyLogs(cutter); err != nil {
-			return nil, err
-		} else if knowsBusiest {
-			break
-		}
+	knowsBusiest, err := n.surveyLogs(cutter)
+	if err == nil && !knowsBusiest {
+		time.Sleep(tap.SurveyInterval)
+		_, err = n.surveyLogs(cutter)
 	}
-	cut = &clustermap.Cut{Time: n.Time()}
+	if err != nil {
+		return nil, err
+	}
+	cut := &clustermap.Cut{Time: n.Time()}
 	if cut.Time == 0 {
 		return nil, errors.New("the source does not know the time yet")
 	}
