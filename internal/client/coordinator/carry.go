@@ -35,10 +35,8 @@ var (
 	listKind   = &kind{length: "LLEN", read: "LRANGE", readOptions: []string{"0", "-1"}, write: "RPUSH"}
 	setKind    = &kind{length: "SCARD", read: "SMEMBERS", write: "SADD"}
 	hashKind   = &kind{length: "HLEN", read: "HGETALL", write: "HSET"}
-	kinds      = []*kind{
-		stringKind, listKind, setKind, streamKind, hashKind,
-		{length: "ZCARD", read: "ZRANGE", readOptions: []string{"0", "-1", "WITHSCORES"}, write: "ZADD", scoresFirst: true},
-	}
+	boardKind  = &kind{length: "ZCARD", read: "ZRANGE", readOptions: []string{"0", "-1", "WITHSCORES"}, write: "ZADD", scoresFirst: true}
+	kinds      = []*kind{stringKind, listKind, setKind, streamKind, hashKind, boardKind}
 )
 
 func (k *kind) reading(key []byte) *command.Command {
@@ -74,7 +72,8 @@ func (k *kind) writing(key, read []byte) *command.Command {
 var errUncarriedType = errorReply(command.Error("CROSSSLOT a value of this type can't be taken from another slot; give the keys one {hash tag}"))
 
 // inspect returns the kinds of some keys, with nil for an absent one, or else the reason why they can't be carried.
-func (a *attempt) inspect(keys ...[]byte) (found []*kind, failure []byte) {
+// If that is one sorted set's size, board is its key.
+func (a *attempt) inspect(keys ...[]byte) (found []*kind, board, failure []byte) {
 	var questions []*command.Command
 	for _, key := range keys {
 		questions = append(questions, holding(key))
@@ -91,17 +90,19 @@ func (a *attempt) inspect(keys ...[]byte) (found []*kind, failure []byte) {
 		var length int64
 		switch found[i], length = kindAmong(replies[1:]); found[i] {
 		case nil:
-			return nil, errUncarriedType
+			return nil, nil, errUncarriedType
 		case stringKind:
 			bytes += length
 		default:
-			elements += length
+			if elements += length; found[i] == boardKind && length > maxCarriedElements {
+				board = keys[i]
+			}
 		}
 	}
 	if elements > maxCarriedElements || bytes > maxCarriedBytes {
-		return nil, errTooLargeToCarry
+		return nil, board, errTooLargeToCarry
 	}
-	return found, nil
+	return found, nil, nil
 }
 
 // kindAmong finds the kind whose command for the length has not met the wrong type.
@@ -115,13 +116,17 @@ func kindAmong(lengths [][]byte) (*kind, int64) {
 }
 
 // gather is for a command that only reads its keys after the first. It brings them to the slot of that one, or to a hot pivot.
+// One that stores nothing also goes to a board that is too large to carry, so it does not fail when the board cools.
 func gather(a *attempt, cmd *command.Command) []byte {
-	var remote [][]byte
-	standIns, home := map[string][]byte{}, cmd.Key
-	endsAtPivot := a.endsAtPivot(cmd) && mayEndIn(cmd, a.pivot().slot)
-	if endsAtPivot {
-		home = a.pivot().key
+	if a.endsAtPivot(cmd) && mayEndIn(cmd, a.pivot().slot) {
+		return a.gatherAt(a.pivot().key, cmd, true, false)
 	}
+	return a.gatherAt(cmd.Key, cmd, false, !cmd.Changes())
+}
+
+func (a *attempt) gatherAt(home []byte, cmd *command.Command, endsAtPivot, mayMove bool) []byte {
+	var remote [][]byte
+	standIns := map[string][]byte{}
 	local := parse(cmd.ArgsRenaming(func(key []byte) []byte {
 		if command.SameSlot(key, home) {
 			return key
@@ -131,8 +136,10 @@ func gather(a *attempt, cmd *command.Command) []byte {
 		}
 		return standIns[string(key)]
 	}))
-	found, failure := a.inspect(remote...)
-	if failure != nil {
+	found, board, failure := a.inspect(remote...)
+	if board != nil && mayMove {
+		return a.gatherAt(board, cmd, false, false)
+	} else if failure != nil {
 		return failure
 	}
 	var reads, writes []*command.Command
@@ -185,7 +192,7 @@ func checkCarried(values ...[]byte) (failure []byte) {
 
 // relayValue is for a command that gives its second key the whole value of its first.
 func relayValue(a *attempt, cmd *command.Command) []byte {
-	found, failure := a.inspect(cmd.Key)
+	found, _, failure := a.inspect(cmd.Key)
 	switch {
 	case failure != nil:
 		return failure

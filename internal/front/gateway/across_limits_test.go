@@ -6,9 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
 func testLimitAcrossSlotsHoldsBackLaterWrites(t *testing.T, u *user) {
@@ -37,5 +39,27 @@ func testLimitAcrossSlotsHoldsBackLaterWrites(t *testing.T, u *user) {
 			t.Errorf("%s behind %q: got %s", c.behind, c.limit, got)
 		}
 		u.script("PING => +PONG", "", "EXISTS large => :1", "LLEN jobs => :0")
+	}
+}
+
+func TestIntersectionGoesToABoardThatIsTooLargeToCarry(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}}))
+	u.awaitValue("board", "_")
+	for _, key := range []string{"board", "rival"} {
+		for batch := range 51 {
+			add := []string{"ZADD", key}
+			for member := 1000 * batch; member < 1000*(batch+1); member++ {
+				add = append(add, fmt.Sprint(member), fmt.Sprint("m", member))
+			}
+			u.script(strings.Join(add, " ") + " => :1000")
+		}
+	}
+	u.script("SADD friends m7 m9 stranger => :3", `ZINTER 2 friends board => *["m7" "m9"]`, `ZDIFF 2 friends board => *["stranger"]`)
+	for _, refused := range []string{"ZINTER 3 friends board rival", "ZINTERSTORE both 2 friends board"} {
+		if got := u.last(refused); !strings.HasPrefix(got.Text(), string(command.ErrCarriesTooMuch)) {
+			t.Errorf("%s: got %s", refused, got)
+		}
 	}
 }
