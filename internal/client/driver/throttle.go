@@ -33,6 +33,8 @@ type throttle struct {
 	// The limit was last cut at cutAt, from cutFrom blocks under way.
 	cutAt, slowUntil instant
 	cutFrom          int
+	// matchesUntil is a while after a gateway's last open block came.
+	matchesUntil instant
 }
 
 // A permit is one transaction's leave to run, which it waits for, holds, and gives up. The throttle's mutex guards it.
@@ -58,7 +60,9 @@ type permit struct {
 // enter calls the permit's start once, unless it leaves first.
 func (t *throttle) enter(s *permit) {
 	t.mu.Lock()
-	t.waiting = append(t.waiting, s)
+	if t.waiting = append(t.waiting, s); s.isShared && s.isOpen {
+		t.matchesUntil = now() + longestSlowSpell
+	}
 	t.mu.Unlock()
 	t.admit()
 }
@@ -159,7 +163,11 @@ func (t *throttle) noteStep(s *permit, began, ended instant) {
 	if began >= t.cutAt {
 		t.cutAt, t.cutFrom = ended, t.held
 	}
-	t.limit = max(min(t.limit, int(time.Duration(t.cutFrom)*slowStep/2/delay)), leastPermits)
+	least := leastPermits
+	if ended < t.matchesUntil { // those don't collide, so nothing is gained by having them take turns
+		least = leastOfLoop
+	}
+	t.limit = max(min(t.limit, int(time.Duration(t.cutFrom)*slowStep/2/delay)), least)
 	t.slowUntil = max(t.slowUntil, ended+min(4*delay, longestSlowSpell))
 }
 

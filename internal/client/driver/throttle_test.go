@@ -67,6 +67,20 @@ func TestGatewaysBlocksDoNotTakeTurnsBehindSlowCommits(t *testing.T) {
 	})
 }
 
+func TestSlowStepLeavesAGatewayRoomForSeveralMatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for isOpen, want := range map[bool]int{true: leastOfLoop, false: leastPermits} {
+			gate := &throttle{limit: leastOpenPermits, fastest: time.Millisecond, cutAt: now(), matchesUntil: now()}
+			s := &permit{deadline: now() + time.Hour, isOpen: isOpen, isShared: true, start: func(bool) {}}
+			gate.enter(s)
+			if gate.noteStep(s, now(), now()+time.Second); gate.limit != want {
+				t.Errorf("with open shares: %t; the limit is %d, want %d", isOpen, gate.limit, want)
+			}
+			gate.leave(s, false)
+		}
+	})
+}
+
 func TestOpenBlocksKeepTheirPermitsWhileSuchBlocksAreServedSlowly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := &throttle{limit: leastOpenPermits, cutAt: now(), slowUntil: now()}
