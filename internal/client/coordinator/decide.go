@@ -151,7 +151,9 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 	case word.Outcome == twophase.Mistimed:
 		a.retryInTime()
 	case word.Outcome == twophase.Locked:
-		a.Boards.forget(a)
+		if a.isOpen { // any other block must expect open shares on a board that is not the largest
+			a.Boards.forget(a)
+		}
 		a.retry(a.pauseUnless(a.meetLockedPivot()))
 	default:
 		a.endUncommitted()
