@@ -47,9 +47,18 @@ A block across slots paused its connection. Chaining each Decide to the last by 
 
 An open share that meets a lock now waits where it is. Starting again would drop shares that later matches of the same connection hold too, and wait behind those.
 
+Trades and reading blocks still paused their connection, and so did any command that shared a partition with a match under way. Now the later of two that share one waits in its own queue for the earlier's end, and the input goes on. Only a match that would hold a key for which an earlier command waits is not begun. A reading block of the board opens its shares and goes in the stream, as a match does. It can't then be tried again, so it may end in `UNKNOWN`.
+`TestSpreadBlocksKeepOrder` in `front/pipeline` and `TestBlocksInPipelines` in `blocksim` simulate this, and each catches four broken rules. The second showed that a block without a request ID could have joined a convoy before its turn.
+
+| one connection, 100 deep, 256 partitions; 10 trades, 10 reading blocks, 50 reads and 50 scores to 100 matches | matches a second |
+| --- | --- |
+| Before | 291, 309, 324 |
+| After | 880, 761, 768 |
+
 ## Scripts and intersections
 
 A hot board can't vote, so the Decide does the rest of the work. Checking a guessed reply there would fail whenever a rank moved, and carrying a script's keys would change their names. So the script runs again at the pivot, with the votes as its first replies.
+`ZINTER friends board` worked only while the board was hot, since it otherwise carried the board to the first key. A command that stores nothing now goes to a sorted set that is too large to carry.
 
 ## Results
 
@@ -80,16 +89,31 @@ The last two rows were collapses. Counting the coordinator's retries showed two 
 | Three boards, 1,500 offered, with 4,500 scores on the first and on the last | 904, 656, 817 | All served, p99 31 to 45 ms |
 | p99 of those scores, on the pivot and on the other board | Seconds | 11 to 20 ms, and 29 to 39 ms |
 
-**A long backlog still does not clear in time.** All nodes were stopped for 10 s under 1,800 matches a second, once. The run then averaged 1,064 a second on 17.5 cores, and waits stayed long until the load of 28 s had ended and drained, at 47 s. Nothing was lost. The cause was not found. The first suspect is refusals: a match that has queued for a second is shed with all that is behind it, and the benchmark sends those again after 20 ms, at the cost of parsing 52 commands each.
+### After a stall
+
+All nodes were stopped for 10 s under 1,800 matches a second. Matches then ran at a quarter of their highest rate for as long as the load lasted. Counters in the gateway, by the second, showed a circle:
+
+1. A match that had queued for a second was refused, and with it all that its connection had sent. The client sent those again, behind refusals that had not left yet, so they were refused too. Each refusal in its own right drew 50 to 100 such.
+2. To parse and refuse a block of 52 commands cost the gateway about an eighth as much as to serve it. That filled the gateway's loops: 85% of a core for 100 matches a second.
+3. The loops read the answers to steps late, so those seemed slow, and the limit on blocks fell to one. Then every match queued for a second.
+
+| change | effect |
+| --- | --- |
+| A connection is not read while one of its blocks waits to start. A block is shed only once it has lain unread for 2 s | Alone, 5,000 offered rose from 1,277, 1,903 and 2,119 served to 2,837, 3,031 and 3,101. The stall still did not clear, since each shed block began such a chain |
+| The input behind a shed block is drained at once: refused in one pass, with no call for each command, and all replies leave together | On a busy machine, refusals that were parsed in full fell from 2,000 to 8,000 a second to 300 to 1,500, and the backlog cleared |
+| An open block keeps its permit beyond 100 ms while such blocks are served slowly. Otherwise 32 loops began 5,000 a second, whatever was served | Not measured alone |
+| A gateway's loop keeps room for four matches. It was 16 after slow blocks, or 512 in all, and one after a slow step | Not measured alone |
+
+In three runs on a quiet machine with the first three changes, and two loops in each gateway or a floor of four, the backlog was served at 4,800 to 5,200 a second in its best second, beside 3,600 to 4,200 unpaced. One of them had no shedding, and was no quicker. A gateway with one loop reached only 4,000.
 
 ## What stands in the way
 
-- **CPU.** 4,200 matches took 16 cores, and nothing was cut. The profile is flat: applying takes 27%, system calls 13%, fetching ahead 8%, and the trial of open shares 3%. Fewer steps would help most: one Prepare and one Finish for each node, not each slot.
+- **CPU.** 4,200 matches take 17 cores, and nothing was cut. The profile is flat: applying takes 27%, system calls 13%, fetching ahead 8%, and the trial of open shares 3%. One Prepare for each node would save no entry, since each partition has its own log, and steps to one node share their packets already. With one loop in each gateway in place of eight, 4,513 were served where 4,165 had been, and the p99 at 3,500 was 165 ms and not 487, in one run each, whose floors differed too.
 - **A trade drains a busy key.** It waits for all the shares that it finds, and the matches behind it wait with their other keys held. A trade whose guard is in its pivot could be open, but it has another pivot.
-- **Trades and reading blocks still pause their connection.** The coordinator can already wait for a turn with shares that vote. `FitsPipeline` must let them in, and `AwaitOverlap` must then exempt only pairs of open blocks.
+- **One connection keeps its order in each partition.** A read or trade waits for the end of a match that shares one, and a later match for that in turn. With 256 partitions such a chain forms about every 15 matches. To go on at the match's decision would shorten it, but a command could then run behind a block that ends in `UNKNOWN`.
+- **A script or intersection on a board that is not the pivot of its matches** drains that board, as a trade does a key. With 14 clients that sent such work without a pause, on a machine that was short of CPU, matches waited for 0.8 to 4 s and a few timed out.
 - **Replies keep their order**, so a command behind a match waits for its three commits, however the two overlap.
 - **The request ID still lives at the pivot**, so a block whose largest hot board is not first pays for a referral, and [N39](bugs/N39.md) is open. To end both, the first key's share would claim the ID at its Prepare and store the receipt at its Finish, and the commit record would carry the pivot's replies for the sweeps.
 - **One voting share closes them all**, so a match with a guard or script on a player can't use two hot boards. Mixing them needs the votes' clock in the commit record, and holes in the receipt.
 - **A script that goes on to another slot after the board** is refused. The Decide could name the call that it lacks, as a vote names a key.
 - **The order of locks by slot** (`contention.go`, `crossings.go`) stays, since level 5 needs it. Having the older waiter give up the younger holder would replace it and the timers of open shares.
-- The pipeline's simulator has no spread blocks yet. `TestPipelinedMatchesKeepTheirOrder` runs them on real processes.

@@ -65,6 +65,7 @@ These changed with [open shares](open-shares.md), after ec9da4a4. Package `lockt
 
 | test | verdict |
 | --- | --- |
+| `TestOpenBugAReferralOutlastsTheRefusalOfItsBlock` | That bug is fixed, and `TestOtherCommandsMayFollowAReferredBlockThatWasRefused` requires so |
 | U20's expected failure | Weaker: it was deleted, and the bug is still open for shares that vote. Restored as `TestOpenBugBlockThatVotesBesideAHotBoardFindsNoInstant` |
 | `TestHotPivotCommitsWithAnyNumberOfUndeclaredKeys`, `TestHotPivotThatOnlyReadsKeepsItsTrialsReplies` | Holds and trials are gone, but these blocks must still commit amid expiry. `TestBlockBesideAHotBoardCommitsAmidExpiry` restores that |
 | The serial history of `blocksim` | Weaker: a call that went before a block which only reads could change a reply that its client already had. `checkGiven` restores that. The rest is as strict, with eleven more broken rules and a check for late decisions |

@@ -1,6 +1,6 @@
 # N39: a referral uses up the ID of a block that did not run
 
-**Fixed for a block across slots after a failed watch. The other forms are open.**
+**Fixed for blocks across slots. Open for commands within one slot.**
 
 **Found by** the tester of [N30](N30.md)'s fix, which caused it.
 
@@ -15,8 +15,10 @@ Deciding the other commands in the board's slot would have been shorter, but the
 
 A referral now names the key that scopes its ID. Each attempt used to choose that from its own commands, so other commands on another key of the board's slot could run although the block had. A retry that has lost the watch on the board now finds its reply too.
 
+The referral of a block without a watch had that block's fingerprint, for the sake of gateways of release 0.3.0. Those no longer run beside this one, so every referral has the fixed one, and other commands may follow a refusal too.
+
 **Cost.** Two more commits for those other commands.
 
-**Open.** Commands within one slot don't pass a coordinator, and still get `IDREUSED`. The client could send them through one after that reply, but they would lose their place in a pipeline. And the referral of a block without a watch has that block's fingerprint, so after a refusal all other commands get `IDREUSED`. With a fixed one, a gateway of release 0.3.0 would give that reply to a retry. Neither was built.
+**Open.** Commands within one slot don't pass a coordinator, and still get `IDREUSED`. The client could send them through one after that reply, but they would lose their place in a pipeline. That was not built.
 
-**Tests.** `TestOtherCommandsMayFollowAReferredBlockThatAWatchStopped`, `TestNoOtherCommandsFollowAReferredBlockThatRan`, `TestOpenBugAReferralRefusesOtherCommandsInOneSlot` and `TestOpenBugAReferralOutlastsTheRefusalOfItsBlock`.
+**Tests.** `TestOtherCommandsMayFollowAReferredBlockThatAWatchStopped`, `TestNoOtherCommandsFollowAReferredBlockThatRan`, `TestOtherCommandsMayFollowAReferredBlockThatWasRefused` and `TestOpenBugAReferralRefusesOtherCommandsInOneSlot`.

@@ -25,12 +25,14 @@ And a large write may need over 0.9 s to cross a slow link, and would be refused
 
 **`FLUSHALL` had been left out**, since it reaches each partition by `TALLOW PARTITION`. A tester saw one erase a key that was written 1.5 s after its client had left. It now carries the time too (`TestFlushThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed`).
 
+**A block across slots** had no such time, so its decision could be read late. Its Decide now carries one, and is cancelled like a plain write, so it is not sent again after a failover either. `TestDecisionThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed` stalls the link before it.
+
 ## Still open
+
+A convoy's Decide has the time of the block that began its line. So it may start up to 0.9 s after it was sent, for a rider that is older.
 
 A blocking move carries no such time. With the link stalled, a `BLMOVE` ran seconds after its client had left, and by reading so would an `XREADGROUP` that blocks. Nothing is lost, since the element is in the destination or pending.
 A time would not cure it: a round that was parked in time can be fed while its cancel is stuck. Only a verdict, as for pops, could.
-
-The steps of a block across slots carry no such time, so its decision can be read late. The coordinator would have to give up a refused step, where the driver now sends it again.
 
 Three narrower races remain between a write and its cancel:
 

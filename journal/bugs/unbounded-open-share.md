@@ -11,5 +11,6 @@ Keeping the limits for the reads of an open share would leave out the writes, an
 
 **Test.** `TestShareThatBuildsFromStoredDataVotes`.
 
-**Still open.** A share can pass the limit on visits by its number of commands, if an earlier share changes what its trial met. Each `LPOS`, `BITCOUNT` or `LTRIM` walks at most its value, which takes time and builds nothing. This is from reading the code.
-Reads could keep that limit and fail alone, as they do for the size of their reply.
+**Visits.** A share could also pass the limit on visits by its number of commands, each an `LPOS` or `BITCOUNT` of a value that an earlier share had put there. Once it is past that limit, its further reads now fail alone, as they do for the size of their reply (`TestOpenShareStopsReadingOnceItHasUsedUpItsVisits`). Writes that scan, such as `LREM`, vote.
+
+**Still open.** The read that passes the limit runs to its end, which is one walk of a stored value. To stop it sooner would take a rollback of one command.

@@ -28,7 +28,7 @@
 // Such a follower's refusal holds back later commands in its turn. A client that never stops sending could so be
 // refused for good, after one refusal. When that has gone on for a while, the pipeline drains: it keeps all replies and
 // refuses all input until nothing is left unanswered, and then lets everything leave together. It does so at once behind a spread block
-// that is refused for overload, since a backlog of those costs nearly as much to refuse one by one as to serve.
+// that is refused for overload, since to refuse a backlog of those one by one, again and again, would fill its loop.
 //
 // # Time
 //
