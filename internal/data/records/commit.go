@@ -3,6 +3,7 @@ package records
 import (
 	"github.com/cockroachdb/pebble/v2"
 
+	"lanternfall.example/tallow/internal/base/background"
 	"lanternfall.example/tallow/internal/base/buffers"
 	"lanternfall.example/tallow/internal/data/idtable"
 )
@@ -26,7 +27,8 @@ func (d *disk) commit(l *layer) error {
 		d.Check(d.addDeletions(batch, keys))
 	}
 	scores := bucketWriter{merge: func(key, operand []byte) error { return batch.Merge(key, operand, nil) }}
-	for changes := l.surviving(); len(changes) > 0; {
+	var steps background.Steps
+	for changes := l.surviving(); len(changes) > 0; steps.GiveWayEvery(batchedChanges) {
 		latest, count := changes[0], 1
 		for count < len(changes) && l.sameKey(changes[count], latest) {
 			count++
@@ -50,6 +52,8 @@ func (d *disk) commit(l *layer) error {
 	d.Check(scores.flush())
 	d.committing = nil
 	d.pacer.inflow.Add(int64(batch.Len()))
+	d.applying.Store(true)
+	defer d.applying.Store(false)
 	return batch.Commit(pebble.NoSync)
 }
 

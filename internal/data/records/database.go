@@ -89,6 +89,7 @@ func (d *disk) newPebbleOptions() *pebble.Options {
 		options.TargetFileSizes[level] = 16 * mebibyte << (level / 2)
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	d.makePebbleGiveWay(options)
 	d.space.Fit(options)
 	options.FS = blobGuard{options.FS, d}
 	d.inventory.Watch(options, d.Fail, d.failUnlessNoSpace)

@@ -18,6 +18,7 @@ type disk struct {
 	budget        budget
 	db            *pebble.DB
 	batch         *pebble.Batch // the committer's, for layers of the usual size
+	applying      atomic.Bool   // Pebble is taking a batch
 	pebbleOptions *pebble.Options
 	inventory     *storefiles.Inventory
 	lineage       lineage // belongs to the goroutine that flushes, as does positions

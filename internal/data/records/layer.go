@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"lanternfall.example/tallow/internal/base/background"
 	"lanternfall.example/tallow/internal/base/hashindex"
 	"lanternfall.example/tallow/internal/base/prefetch"
 )
@@ -173,14 +174,18 @@ type sortKey struct {
 }
 
 // sortChanges sorts changes in place by key, and those of one key from the latest to the first.
-func (l *layer) sortChanges(numbers []int32) {
+func (l *layer) sortChanges(numbers []int32, offCore bool) {
 	keys := make([]sortKey, len(numbers))
 	for i, number := range numbers {
 		var start [16]byte
 		copy(start[:], l.key(number))
 		keys[i] = sortKey{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:]), number}
 	}
+	var steps background.Steps
 	slices.SortFunc(keys, func(a, b sortKey) int {
+		if offCore {
+			steps.GiveWayEvery(sortComparisons)
+		}
 		switch {
 		case a.high != b.high:
 			return cmp.Compare(a.high, b.high)
@@ -223,7 +228,7 @@ func (l *layer) within(keys Span) []int32 {
 			fresh = append(fresh, number)
 		}
 	}
-	l.sortChanges(fresh)
+	l.sortChanges(fresh, false)
 	group.changes = l.merge(group.changes, slices.CompactFunc(fresh, l.sameKey))
 	return l.narrow(group.changes, keys)
 }
@@ -247,13 +252,13 @@ func (l *layer) countGroup(keys Span) (count int) {
 	return count
 }
 
-// inOrder returns all changes, in the order of sortChanges.
+// inOrder returns all changes, in the order of sortChanges. It runs off the core.
 func (l *layer) inOrder() []int32 {
 	sorted := make([]int32, len(l.changes))
 	for i := range sorted {
 		sorted[i] = int32(i)
 	}
-	l.sortChanges(sorted)
+	l.sortChanges(sorted, true)
 	return sorted
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"lanternfall.example/tallow/internal/base/background"
 	"lanternfall.example/tallow/internal/base/buffers"
 	"lanternfall.example/tallow/internal/data/diskspace"
 )
@@ -142,6 +143,7 @@ type pacedFile struct {
 
 // Write sleeps once for each step, since a wake-up for each block would cost more than the block.
 func (f *pacedFile) Write(data []byte) (int, error) {
+	background.GiveWay()
 	f.pacer.written.Add(uint64(len(data)))
 	f.written += int64(len(data))
 	if f.written >= writeStep {

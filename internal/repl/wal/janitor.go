@@ -15,6 +15,8 @@ const (
 	maxFreeFiles = 4
 	// janitorPause lets the releases of one flush gather before the log is searched again.
 	janitorPause = 5 * time.Millisecond
+	// Commits queue behind the zeroes of a new file. So while there is time, those go in small steps with a pause after each.
+	gentleFill, fillPause = 64 << 10, 2 * time.Millisecond
 )
 
 // janitor does the slow work on files, off the path of commits.
@@ -130,13 +132,31 @@ func (j *janitor) fill(f *file, size int) error {
 	zeroes := alignedBuffer(writeSize)
 	for f.written < size && !j.awaited() {
 		offset := f.written - f.written%blockSize
-		count, err := f.writer.WriteAt(zeroes[:min(writeSize, size-offset)], int64(offset))
+		step := writeSize
+		if j.mayFillGently() {
+			step = gentleFill
+			time.Sleep(fillPause)
+		}
+		count, err := f.writer.WriteAt(zeroes[:min(step, size-offset)], int64(offset))
 		if err != nil {
 			return err
 		}
 		f.written = offset + count
 	}
 	return f.writer.Sync()
+}
+
+// mayFillGently reports whether commits are being made, and will not need the next file soon.
+func (j *janitor) mayFillGently() bool {
+	const lately = 100 * time.Millisecond
+	l := j.log
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.segments) == 0 || time.Since(l.lastEnded) > lately {
+		return false
+	}
+	last := l.lastSegment()
+	return last.number+1 < j.next || last.size < last.room/4
 }
 
 func (j *janitor) awaited() bool {

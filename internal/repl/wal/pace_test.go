@@ -57,3 +57,16 @@ func TestPaceIsNearTheBestFixedDepth(t *testing.T) {
 		}
 	}
 }
+
+func TestQuickDiskGetsFewerWritesAtOnce(t *testing.T) {
+	for took, want := range map[time.Duration]int{100 * time.Microsecond: 1, 400 * time.Microsecond: 2, time.Millisecond: 4} {
+		var p pace
+		depth := 0
+		for ; p.allows(depth); depth++ {
+			p.observe(depth, took)
+		}
+		if depth != want {
+			t.Errorf("writes of %v: %d may be in flight, want %d", took, depth, want)
+		}
+	}
+}

@@ -1,7 +1,7 @@
 // Package diskqueue makes synced writes for a goroutine that must not wait for them.
 //
-// Each write in flight has a goroutine of its own, which sleeps in the kernel between writes while they come close
-// together. So one thread is woken on the way there, and one on the way back.
+// Each write in flight has a goroutine of its own, which sleeps in the kernel between writes.
+// So one thread is woken on the way there, and one on the way back.
 //
 // Linux's asynchronous I/O would spare the first of those. But the kernel takes tens of milliseconds to end it in
 // a process that has died, and closes the sockets only afterwards, which delays a failover (journal/one-write.md).

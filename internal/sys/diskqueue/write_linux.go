@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lanternfall.example/tallow/internal/sys/raw"
 )
 
 // writeThrough writes and syncs in one call, which is one operation on a disk that can write through its cache.
 // It does not take turns with other syncs, so it must not use the page cache, as some file systems do even for
 // a direct file. RWF_NOWAIT has the kernel decline those writes, and any other that could not start at once.
 func writeThrough(w *Write) (taken bool, err error) {
-	count, err := unix.Pwritev2(int(w.File.Fd()), [][]byte{w.Data}, w.Offset, unix.RWF_DSYNC|unix.RWF_NOWAIT)
+	count, err := raw.WriteAt(w.File.Fd(), w.Data, w.Offset, unix.RWF_DSYNC|unix.RWF_NOWAIT)
 	if err == nil {
 		return count == len(w.Data), nil
 	}
@@ -23,6 +25,6 @@ var refusals = []error{unix.EAGAIN, unix.EOPNOTSUPP, unix.ENOSYS, unix.EINTR}
 // sleepUntil is more exact than time.Sleep.
 func sleepUntil(end time.Time) {
 	for left := time.Until(end); left > 0; left = time.Until(end) {
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(left))), nil) // a signal cuts it short
+		raw.Nap(left)
 	}
 }

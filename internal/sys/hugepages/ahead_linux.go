@@ -87,7 +87,7 @@ func touchHuge(piece []byte) {
 	first := -address(piece) % hugeSize
 	allowHuge(address(piece)+first, pieceSize, func() {
 		for start := first; start < pieceSize; start += hugeSize {
-			raw.Touch(piece[start:])
+			onOneCore(func() { raw.Touch(piece[start:]) })
 		}
 	})
 	// Where the kernel had no huge page to give, this gets small ones, for Gather to find.

@@ -82,9 +82,13 @@ func gatherOnce(ctx context.Context, pageMap *os.File, scratch []byte, gathered 
 // collapse puts the memory at an address on one huge page, and then rests. It reports whether to go on to the next.
 func collapse(ctx context.Context, at uintptr, scratch []byte) bool {
 	began := time.Now()
-	warmUp(scratch)
 	var err error
-	allowHuge(at, hugeSize, func() { err = raw.Advise(at, hugeSize, unix.MADV_COLLAPSE) })
+	onOneCore(func() { // a freed page goes to its core's own list
+		allowHuge(at, hugeSize, func() {
+			warmUp(scratch)
+			err = raw.Advise(at, hugeSize, unix.MADV_COLLAPSE)
+		})
+	})
 	return !errors.Is(err, unix.ENOMEM) && await(ctx, time.After(rest*time.Since(began)))
 }
 

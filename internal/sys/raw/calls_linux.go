@@ -1,8 +1,6 @@
 package raw
 
 import (
-	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -45,20 +43,6 @@ func Expired(timer uintptr) bool {
 	var count uint64
 	_, _, errno := unix.RawSyscall(unix.SYS_READ, timer, uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
 	return errno == 0
-}
-
-// Operations of futex(2), on memory private to the process.
-const futexWait, futexWake = 128, 129
-
-// FutexWait blocks while word holds value, until FutexWake or the timeout. It may return early.
-func FutexWait(word *atomic.Uint32, value uint32, timeout time.Duration) {
-	limit := unix.NsecToTimespec(int64(timeout))
-	_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(word)), futexWait, uintptr(value), uintptr(unsafe.Pointer(&limit)), 0, 0)
-}
-
-// FutexWake ends one FutexWait on word.
-func FutexWake(word *atomic.Uint32) {
-	_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(word)), futexWake, 1)
 }
 
 // YieldCore lets any other thread that waits for the caller's core run first.

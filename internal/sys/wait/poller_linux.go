@@ -20,7 +20,7 @@ const maxEvents = 128
 // wakeEvent takes the place of a descriptor in the event that Wake causes.
 const wakeEvent = -1
 
-// States of a Poller. Waking a sleeper costs a system call, so only the first Wake pays for one.
+// States of a Poller or a Bell. Waking a sleeper costs a system call, so only the first Wake pays for one.
 const (
 	awake uint32 = iota
 	asleep
