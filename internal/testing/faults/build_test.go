@@ -47,7 +47,7 @@ var replacements = map[string]string{
 	"time.Now()":          "inject.Skew(time.Now())",
 	"renameio.WriteFile(": "inject.WhenWritable(renameio.WriteFile)(",
 	// Commits bypass the file system that inject wraps.
-	"unix.Pwritev2(": "inject.AsCommit(unix.Pwritev2)(",
+	"raw.WriteAt(": "inject.AsCommit(raw.WriteAt)(",
 }
 
 func writeOverlay(root, dir string) (flags []string, err error) {

@@ -112,8 +112,8 @@ func (f file) sync(really func() error) error {
 }
 
 // AsCommit gives a call that writes and syncs the faults of a write and a sync of the log.
-func AsCommit[Call ~func(int, [][]byte, int64, int) (int, error)](write Call) Call {
-	return func(fd int, data [][]byte, offset int64, flags int) (int, error) {
+func AsCommit[Call ~func(uintptr, []byte, int64, int) (int, error)](write Call) Call {
+	return func(fd uintptr, data []byte, offset int64, flags int) (int, error) {
 		for current.Load().LogFrozen {
 			time.Sleep(pollInterval)
 		}
