@@ -17,4 +17,4 @@ fi
 
 exec "$(dirname "$0")/compare.sh" --server-cores 0-14 --node-cores '0-2 3-5 6-8 9-11 12-14' --generator-cores 15-31 \
   --load '--members 1000000 --players 0' --companion "$(realpath "$0")" "$@" \
-  tallow search finale --servers 3000 --rate 100000 --tries 2 --duration 1500ms --warmup 500ms + scores --duration 5s --warmup 1s
+  tallow search finale --servers 3000 --rate 100000 --hold 0 --duration 1500ms --warmup 500ms + scores --duration 5s --warmup 1s
