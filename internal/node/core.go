@@ -120,8 +120,10 @@ func (n *Node) takeTurn() (more bool) {
 	n.taken.clear()
 	n.deliver()
 	ended := time.Since(n.started)
-	n.busy += ended - began
-	n.noteTurn(began, ended)
+	if ended >= began { // in one turn, started is set
+		n.busy += ended - began
+		n.noteTurn(began, ended)
+	}
 	return more
 }
 

@@ -27,6 +27,10 @@ import (
 // mostBundled commands take some tens of microseconds, for which the key's readers may have to wait.
 const mostBundled = 64
 
+// A Try bounds a bundle's work by its steps. If one takes longer than a slice, its thread has been preempted or has waited for
+// the tree's, and to take it back would only do the work twice, with the tree on the core. So time hardly counts.
+const bundleSlices = 4096
+
 // shareEvery is how many bundled entries it takes to have the key of one shared. The work on a shared
 // sorted set's tree leaves the core, even if nobody reads it.
 const shareEvery = 8192
@@ -121,7 +125,7 @@ func keepsToKey(c *call.Call, key []byte) bool {
 func (x *bundler) try(p *values.Partition, entries []call.Committed, slice *call.Slice) error {
 	stats := x.stats
 	x.partition, x.entries, x.reached, x.isCommitted = p, entries, 0, false
-	_, used := x.coroutine.Try(slice.Time)
+	_, used := x.coroutine.Try(bundleSlices * slice.Time)
 	slice.Used += used
 	if !x.isCommitted {
 		x.stats = stats

@@ -270,6 +270,28 @@ func TestALoggedReadOfASharedSetBeginsABundleWhereItIsAnswered(t *testing.T) {
 	}
 }
 
+func TestABundleIsNotTakenBackBecauseItsThreadHasWaited(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.fillSharedBoard(5000)
+	var run []call.Committed
+	for i := range 64 {
+		entry := n.nextEntry(requestFor("ZINCRBY", "board", "1", playerName(i)).Payload)
+		n.log, run = append(n.log, entry), append(run, call.Committed{Entry: &entry, Call: call.New(entry.Payload)})
+	}
+	n.slice.Time = 20 * time.Millisecond
+	n.onCore(func() {
+		changes := 0
+		n.engine.ReportChanges(testPartition, func([]byte) {
+			if changes++; changes == len(run)/2 {
+				time.Sleep(2 * n.slice.Time)
+			}
+		})
+		if applied, err := n.engine.ApplyBundle(testPartition, run, &n.slice); applied != len(run) || changes != len(run) || err != nil {
+			t.Errorf("applied %d entries by %d changes, with error %v", applied, changes, err)
+		}
+	})
+}
+
 // describe returns a reply as text. An entry that was skipped has none.
 func (n *node) describe(reply *call.Reply) string {
 	if len(reply.Body) == 0 && reply.More == nil {
