@@ -122,7 +122,7 @@ func (n *Node) takeTurn() (more bool) {
 	ended := time.Since(n.started)
 	if ended >= began { // in one turn, started is set
 		n.busy += ended - began
-		n.noteTurn(began, ended)
+		n.pace.noteTurn(began, ended)
 	}
 	return more
 }

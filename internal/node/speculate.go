@@ -24,16 +24,21 @@ func (n *Node) IsShared(partition clustermap.PartitionID) bool { return n.engine
 // A pace says whether the core is behind. A turn takes all the work that there is, so turns grow as the core fills.
 type pace struct {
 	isBehind atomic.Bool
-	until    time.Duration
+	// The latest spell of long turns lasts from since to until.
+	since, until time.Duration
 }
 
-func (n *Node) noteTurn(began, ended time.Duration) {
-	const longTurn, remembered = time.Millisecond, 10 * time.Millisecond
+// noteTurn lets a short peak pass. There, the commit that a waiting read costs would be more than the core gains.
+func (p *pace) noteTurn(began, ended time.Duration) {
+	const longTurn, longestBreak, longestPeak = time.Millisecond, 10 * time.Millisecond, 75 * time.Millisecond
 	if ended-began >= longTurn {
-		n.pace.until = ended + remembered
+		if began >= p.until {
+			p.since = ended
+		}
+		p.until = ended + longestBreak
 	}
-	if isBehind := ended < n.pace.until; isBehind != n.pace.isBehind.Load() {
-		n.pace.isBehind.Store(isBehind)
+	if isBehind := ended < p.until && ended-p.since >= longestPeak; isBehind != p.isBehind.Load() {
+		p.isBehind.Store(isBehind)
 	}
 }
 
