@@ -16,9 +16,11 @@ const (
 	pullsInTrip, mostUnderWay = 4, 16
 	// IdleSpacing is the time between pulls while no read waits. It keeps the next read's pull short.
 	IdleSpacing = 20 * time.Millisecond
-	// Patience is how long a read waits for a pull before it is relayed. It outlasts most failovers, which would
+	// Patience is how long a read waits before it is relayed, if no pull reaches the present meanwhile. It outlasts most failovers, which would
 	// otherwise greet the new primary with all reads, and leaves time to relay within a plain write's timeout.
 	Patience = 750 * time.Millisecond
+	// longestWait replaces it while some do. The primary is then only slow, and would be slower still with all reads.
+	longestWait = 4 * Patience
 	// longestRest is that after many failed pulls in a row.
 	longestRest = time.Second
 )
@@ -40,6 +42,8 @@ type Follower[R any] struct {
 	uncovered []held[R]
 	pulls     uint64
 	leftAt    time.Duration
+	// reachedAt is when a reply last reached what was the present for its pull.
+	reachedAt time.Duration
 	// trip is the usual time that a pull takes.
 	trip time.Duration
 	// isChained says that the last reply came from a ring, which can answer the next pull before that of this one is known.
@@ -205,7 +209,9 @@ func (f *Follower[R]) Receive(ticket changes.Ticket, pull *changes.Pull, now tim
 		f.isCurrent = false
 		return f.stopAtMarks(&changes.Pull{From: head, State: changes.State{Version: head}}, work)
 	}
-	f.follow(pull)
+	if f.follow(pull); pull.Kind != changes.Partial {
+		f.reachedAt = now
+	}
 	switch {
 	case pull.Kind > changes.Partial:
 		work = f.startAnew(at, pull, work)
@@ -303,9 +309,16 @@ func (f *Follower[R]) Abandon(ticket changes.Ticket) {
 // Expire appends the reads that have run out of Patience, which must be handed back. One that a write has passed stays.
 func (f *Follower[R]) Expire(now time.Duration, work []Batch[R]) []Batch[R] {
 	return f.release(work, func(h held[R]) bool {
-		return now-h.arrivedAt >= Patience && (h.writes == h.place.writes || broken.Rule("F9 a read that a write has passed runs out of patience"))
+		return f.isOverdue(now-h.arrivedAt, now) && (h.writes == h.place.writes || broken.Rule("F9 a read that a write has passed runs out of patience"))
 	})
 }
+
+func (f *Follower[R]) isOverdue(waited, now time.Duration) bool {
+	return waited >= longestWait || min(waited, now-f.reachedAt) >= Patience
+}
+
+// IsStalled reports whether a read that came now would probably run out of Patience.
+func (f *Follower[R]) IsStalled(now time.Duration) bool { return f.isOverdue(f.Waited(now), now) }
 
 // ReleaseAll appends all reads, which must be handed back.
 func (f *Follower[R]) ReleaseAll(work []Batch[R]) []Batch[R] {

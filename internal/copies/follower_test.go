@@ -111,3 +111,16 @@ func TestNoChangesPassAMarkWhoseReplyIsLate(t *testing.T) {
 	last := s.readAndPull()
 	s.expect(last, s.answer(last), true, 11)
 }
+
+func TestReadsStayWhileASlowPrimaryAnswers(t *testing.T) {
+	s := newChainScene(t)
+	first, _ := s.readAndPull(), s.readAndPull()
+	s.now += Patience
+	s.expect(first, s.answer(first), true, 3)
+	if s.now += Patience / 2; len(s.follower.Expire(s.now, nil)) > 0 || s.follower.IsStalled(s.now) {
+		t.Error("reads are relayed, although the queue moves")
+	}
+	if s.now += Patience / 2; len(s.follower.Expire(s.now, nil)) == 0 || !s.follower.IsStalled(s.now) {
+		t.Error("reads stay, although nothing moves")
+	}
+}

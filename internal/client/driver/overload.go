@@ -16,6 +16,9 @@ const (
 	// The wait after a refusal doubles from firstBackoff, up to maxBackoffDoublings times.
 	firstBackoff        = 50 * time.Millisecond
 	maxBackoffDoublings = 4
+
+	// There are few streams that carry many clients' requests, and all those wait while one rests. So it rests briefly, and starts again slowly.
+	firstBackoffForMany, windowForMany = 5 * time.Millisecond, 32
 )
 
 // outageAftermath is how long after an outage no request is given up for want of budget. Its backlog overloads
@@ -56,6 +59,9 @@ func (q *partitionQueue) answerShed(r *request, refusal Error, now instant) {
 		c.overloadHeard.Store(true)
 	}
 	unpaid := r.abortCause == nil && !c.options.Patient && !r.turn.Patient && !c.retries.spend()
+	if r.isForMany {
+		q.window = min(q.window, windowForMany)
+	}
 	switch {
 	case r.abortCause != nil || unpaid && !r.isInDoubt() && now >= c.patientUntil:
 		q.giveUp(r, refusal, refusal)
@@ -78,8 +84,11 @@ func (r *round) noteShed(unpaid bool) { r.shed, r.unpaid = true, r.unpaid || unp
 // backoff returns the longest wait before the next round of a queue that was shed. Retries beyond the budget
 // wait longest from the start, or they would take more packets than the requests that are served.
 func (q *partitionQueue) backoff() time.Duration {
+	first := firstBackoff
 	if q.round.unpaid {
-		return firstBackoff << maxBackoffDoublings
+		return first << maxBackoffDoublings
+	} else if q.requests.head.isForMany {
+		first = firstBackoffForMany
 	}
-	return firstBackoff << min(max(q.failures-1, 0), maxBackoffDoublings)
+	return first << min(max(q.failures-1, 0), maxBackoffDoublings)
 }

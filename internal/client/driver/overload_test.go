@@ -283,3 +283,22 @@ func TestLongRepliesThatNobodyReadsHoldBoundedMemory(t *testing.T) {
 		t.Errorf("%d bytes were fetched once the others were closed", fetched)
 	}
 }
+
+func TestStreamForManyOutlastsAnOverloadAndEndsAtARefusedMark(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{QuietAfter: patience})
+	c.retries.owed = savedRetries * retryPrice
+	stream, turn := c.Stream().ForMany(), firstTurn()
+	turn.Patient = true
+	mark := make(outcome, 1)
+	stream.InTurn(turn).SendMark(mark, "hot", "1", "2")
+	turn.Number++
+	update := send(t, stream.InTurn(turn), "ZINCRBY", "hot", 1, "m")
+	for _, reply := range []string{shedReply, "-ERR out of reach"} {
+		first, second := f.nodes[0].expect("hot 1 2"), f.nodes[0].expect("hot 1 m")
+		first.reply(reply)
+		second.reply("-" + command.ErrOutOfTurn.Error())
+	}
+	_ = mark.wantError(t, "ERR")
+	_ = update.wantError(t, "TRYAGAIN")
+}

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	"lanternfall.example/tallow/internal/data/changes"
 	"lanternfall.example/tallow/internal/exec/engine"
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 func (n *node) pull(key string, cursor changes.Version) changes.Pull {
@@ -105,5 +107,29 @@ func TestBackupHasThePrimarysRing(t *testing.T) {
 		if got.Kind != changes.Present || got.State != want.State || string(got.List) != string(want.List) {
 			t.Fatalf("the backup gives %+v, and the primary %+v", got, want)
 		}
+	}
+}
+
+func TestMarkGivesChangesOnceAndItsVersionAgain(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.addPlayers("b", 2000)
+	cursor := strconv.FormatUint(n.pull("b", 0).Version, 10)
+	mark := func(name string) resp.Value {
+		return n.call("ONCE", fmt.Sprint(n.now, "-", name), "ZCHANGES", "b", cursor, "0")
+	}
+	n.do("ZINCRBY b 1 x")
+	first, err := changes.ParsePull(mark("first").Bytes)
+	n.check(err)
+	n.do("ZINCRBY b 1 y")
+	again, err := changes.ParsePull(mark("first").Bytes)
+	n.check(err)
+	if first.Kind != changes.Present || len(first.List) == 0 || again.Kind != changes.Marked || again.State != first.State || again.Latest != first.Version {
+		t.Errorf("a mark gives %+v, and then %+v", first, again)
+	}
+	n.do("PEXPIRE b 5000")
+	expiring := mark("second")
+	n.do("PERSIST b; ZUNIONSTORE b 1 b")
+	if replaced := mark("third"); expiring.Kind != resp.Error || replaced.Kind != resp.Error || mark("first").Kind == resp.Error {
+		t.Errorf("marks that are out of reach give %v and %v, or a stored one is refused", expiring, replaced)
 	}
 }

@@ -147,7 +147,7 @@ func (l *lane) submit(op *conn.Call, kind copies.Kind, pull *changes.Cursor) {
 	}
 }
 
-// expireAtCopy reports whether a call may still be at its copy. That hands back a read within copies.Patience, unless an update has passed it.
+// expireAtCopy reports whether a call may still be at its copy. That hands back a read once it stands still for copies.Patience, unless an update has passed it.
 func (h *handler) expireAtCopy(op *conn.Call) bool {
 	at := slices.IndexFunc(h.lanes, func(l *lane) bool { return wayOf(l.copy) == op.Way()&^1 })
 	if at < 0 || !h.lanes[at].HoldsAny() {

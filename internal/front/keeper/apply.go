@@ -155,7 +155,7 @@ func (a *applier) review() {
 	now := a.keeper.now()
 	a.mutex.Lock()
 	a.enqueue(a.follower.Expire(now, nil))
-	if a.follower.Waited(now) >= copies.Patience {
+	if a.follower.IsStalled(now) {
 		a.isFollowing.Store(false)
 	}
 	a.reviewSource(now)

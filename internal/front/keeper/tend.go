@@ -112,6 +112,7 @@ func (t *tender) fetchAudited(asked changes.PageRequest) (page changes.Page, err
 		if len(replicas) == 0 {
 			return page, errNoReplica
 		}
+		replicas = replicas[min(1, len(replicas)-1):] // a page makes the primary's updates wait for its tree
 		if t.replica, err = t.dial(replicas[rand.N(len(replicas))], greetReplica); err != nil {
 			return page, err
 		}

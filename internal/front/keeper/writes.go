@@ -12,6 +12,7 @@ import (
 // A writer is the part of a Copy that sends its connections' updates, in one stream with its marks (F9). It is under the mutex.
 type writer struct {
 	// All of stream's requests follow the first, so none is sent once any has been given up.
+	// An overload only slows it, since a break sends reads to the primary. The gateway refuses new updates meanwhile.
 	stream driver.Caller
 	turn   call.Turn
 	// setbacks counts the batches of that kind which the applier has not done yet.
@@ -38,7 +39,7 @@ func (c *Copy) takesWrites(now time.Duration) bool {
 func (c *Copy) write(write Command, now time.Duration) {
 	isFirst, mark, hasMark := c.follower.Write(write.Client.Place(), now)
 	if isFirst {
-		c.stream, c.turn = write.Client.Link().Stream().ForMany(), call.Turn{Refusals: new(call.Refusals), Since: 1}
+		c.stream, c.turn = write.Client.Link().Stream().ForMany(), call.Turn{Refusals: new(call.Refusals), Since: 1, Patient: true}
 	}
 	if hasMark {
 		c.post(mark, true)
