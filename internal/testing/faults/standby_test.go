@@ -166,7 +166,7 @@ func startSeason(first *region) *season {
 				s.send(server, number, id)
 				s.servers[server] = append(s.servers[server], seasonEvent{id, time.Now()})
 				s.played.Add(1)
-				time.Sleep(2 * time.Millisecond)
+				time.Sleep(10 * time.Millisecond)
 			}
 		})
 	}
