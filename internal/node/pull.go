@@ -91,6 +91,7 @@ func (n *Node) startPuller(m *clustermap.Map) *puller {
 	p.follower.Reader = uint64(m.Cluster) + uint64(n.self.Node) // so that a restart takes over its leases
 	p.follower.Lease, p.follower.Renewal = archiveLease, leaseRenewal
 	p.follower.Full = func() bool { return p.unsynced.Load() >= n.budget.tail/4 }
+	p.follower.Trouble = func(err error) { p.warn("cannot pull from a node of the source", err) }
 	n.tasks.Go(func() { p.pullEntries(ctx) })
 	n.tasks.Go(func() { p.pullBases(ctx) })
 	n.tasks.Go(func() { n.every(ctx, reviewInterval, func() { n.OnCore(p.review) }) })
@@ -157,9 +158,13 @@ func (p *puller) pullEntries(ctx context.Context) {
 	}
 }
 
+func (p *puller) warn(what string, err error) {
+	p.complaints.Do(func() { p.node.logger.Warn(what, "error", err) })
+}
+
 // complain also pauses, since the caller will try again.
 func (p *puller) complain(ctx context.Context, what string, err error) {
-	p.complaints.Do(func() { p.node.logger.Warn(what, "error", err) })
+	p.warn(what, err)
 	select {
 	case <-ctx.Done():
 	case <-time.After(basePause):

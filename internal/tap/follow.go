@@ -3,6 +3,7 @@ package tap
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -44,6 +45,8 @@ type Follower struct {
 	Renewal time.Duration
 	// Full says that the sinks can take no more for now.
 	Full func() bool
+	// Trouble is told of each failure after which it tries again.
+	Trouble func(error)
 
 	goal atomic.Pointer[Cut]
 	// hurry is closed, and replaced, to have every node asked at once.
@@ -52,7 +55,7 @@ type Follower struct {
 
 // NewFollower returns one with a random Reader, and sinks that are never full.
 func NewFollower(cluster Cluster, sinkOf func(p int) Sink) *Follower {
-	f := &Follower{cluster: cluster, Reader: rand.Uint64(), sink: sinkOf, Full: func() bool { return false }}
+	f := &Follower{cluster: cluster, Reader: rand.Uint64(), sink: sinkOf, Full: func() bool { return false }, Trouble: func(error) {}}
 	f.hurry.Store(new(make(chan struct{})))
 	return f
 }
@@ -105,7 +108,8 @@ func (f *Follower) followNode(ctx context.Context, id clustermap.NodeID, link *L
 		}
 		if IsFinal(err) {
 			return err
-		} else if err != nil {
+		} else if err != nil && ctx.Err() == nil {
+			f.Trouble(fmt.Errorf("%s: %w", m.Node(id).PeerAddr, err))
 			renewed = 0
 		}
 		select {
