@@ -166,6 +166,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [world-event](world-event.md): How near the world event is, and what stands in the way.
 - [lean-generator](lean-generator.md): A benchmark whose generator is not the limit.
 - [stages](stages.md): Where the time of a request goes, from samples.
+- [logged-reads](logged-reads.md): Why stock clients overloaded a board, and its highest rates beside Valkey's.
 - [past-the-limit](past-the-limit.md): Overload of a machine's packets, and through gateways.
 - [wide-timing](wide-timing.md): Every command family is timed beside Valkey, by every route.
 - [everyday-commands](everyday-commands.md): What a GET or a SET costs, and the test that keeps it from growing.

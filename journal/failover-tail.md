@@ -1,6 +1,6 @@
 # The longest wait when the primary is killed
 
-**The finale meets the target of 150 ms. At 100,000 updates a second the Go client misses it in some runs, and stock clients overload the primary with no fault at all.** For a while both missed it, since the log's asynchronous writes [kept a killed process's sockets open](one-write.md#threads-in-place-of-aio).
+**The finale meets the target of 150 ms. At 100,000 updates a second the Go client [now does too](#socket-threads-at-a-takeover).** For a while both missed it, since the log's asynchronous writes [kept a killed process's sockets open](one-write.md#threads-in-place-of-aio).
 
 ## Method
 
@@ -78,9 +78,14 @@ Fixed socket threads halve the Go client's wait. That suggests that the new prim
 **The other two rows show overload, not the failover.** In every run with refusals, updates waited 0.8 to 1 s in the second before the kill. A pass of the apply took 9 to 13 ms, where the Go client's took 0.3.
 In the one run that gateways kept up, they hid the kill: no client sent anything again, the gap was 26 ms, and that second was no worse than the others. The dead node's sockets closed in 7 to 19 ms, since it had few.
 
-## What is left
+## Socket threads at a takeover
 
-Why stock commands overload a primary that the Go client's do not has not been traced.
+A busy backup now starts its socket threads when it is to lead a partition with a hot key. These are two runs each, in turn, of the Go client at 100,000 updates a second, on a quiet machine with 2M members.
+The longest waits were 104 and 92 ms before, and **82 and 72** after. The gaps were 33 to 38 ms either way. The later build had other changes too, and the generator was over 1 ms late in one run of each.
+
+Why stock clients overloaded the primary is in [another page](logged-reads.md). No kill has been timed with them since.
+
+## What is left
 
 The kernel still frees a dead process's memory before it closes the sockets. In a C program on a busy machine that took 16 to 27 ms for 3 GB on huge pages, and 55 to 59 ms for 500 MB on small ones.
 So a board of 40M should add about 20 ms with huge pages, and over 300 without. No node of that size was killed.

@@ -52,3 +52,19 @@ The aim is that useful work at four times the limit stays within 10% of that at 
 
 More is served under the cap as the load grows, since TCP packs the requests that it has to hold. In neither large surge was the p99 back to usual 2 s later.
 The gateways shared three cores, and in the earlier surge one of them refused 75,000 attempts a second. The second that passes before an overload is recognised is still served late. At a node, reads are not shed before updates.
+
+## Refusals that cost a quarter
+
+A stock client sends a refused command four times, so at four times the limit there are a dozen refusals for each command that is served. Each was parsed, described and given a call, for 0.85 µs. That was two thirds of an overloaded gateway's time.
+Nearly all follow another refusal, which already decides them. So such a command now joins that run by its name and key alone (`Pipeline.JoinRun`), and a test compares the result with the whole dispatch's.
+
+These are answers a second in surges of the finale, 7 s long. The later builds have other changes too, and the limits themselves were not searched for.
+
+| | offered | served, before and after | within 1 s |
+| --- | --- | --- | --- |
+| Nodes of two cores, on a quiet machine | 280,000 | 15,600 and 65,400 | 8,700 and 38,600 |
+| The same behind two gateways of one core | 280,000 | 135,800 and 129,500 | 104,300 and 95,400 |
+| One such gateway on a busy machine, in two turns | 150,000 | 59,500 and 82,800; 37,500 and 93,800 | 43,700 and 76,800; 18,500 and 90,000 |
+
+**The node still answers two fifths of those too late.** A resting connection waits about half a second for each visit, and most commands that are served have been refused before.
+We tried refusing 98% at a wait of 300 ms, not 750. Through the gateways 119,000 were then in time. The nodes served only 42,500, of which 38,000 in time, since they made more visits. It was not kept.

@@ -79,7 +79,7 @@ Nothing collapsed or was refused, and there were 49,000 resends. No answer was w
 The median is now 2.2 times the limit by the echo. The slowest generators were again those that lost most CPU, with a correlation of 0.88.
 
 **What stands in the way is still the primary's packets.** A backup's answer takes 9 ms, where it takes 2.2 [behind edges](#at-fffeecf5-with-both-mended) with a fifth of the packets.
-**The controllers added no edge,** although the machine was past their threshold for most of three minutes. That is not traced. They also handed over groups of healthy primaries 326 times.
+**The controllers added no edge,** although the machine was past their threshold for most of three minutes. That [has been fixed](bugs/no-edges-for-a-finale.md). They also handed over groups of healthy primaries 326 times.
 
 ## The world event on small machines
 
