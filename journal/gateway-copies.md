@@ -3,7 +3,7 @@
 ## The problem
 
 One board's reads could not outgrow its three replicas. The world event asks for 300,000 a second, and twice that in peaks. A primary of two cores was full at a fifth of that.
-Package `copies` states the design and its rules. This page has the choices.
+Package `copies` states the design and its rules. This page has the choices, and [a later one](pulls.md) those of several pulls under way and of updates that pass reads.
 
 ## Options
 
@@ -54,7 +54,6 @@ Now up to 32 pages of 96 KB are under way, and any edge that is ready is a sourc
 
 ## What stands in the way
 
-- A write waits for the reads before it, so a connection that alternates takes a round trip for each change. On that cluster updates spent 30 to 50 ms so, and relaying later can only add to that. To send the write at once, the copy must answer the read from the state just before that write. So it must learn the write's version before it applies that far, from the write's reply or from a tag in the ring. Neither exists.
 - A copy of 40 million members is 0.85 GB on the wire. At 80 MB/s that is 11 s, and two backups reach 24 edges in four rounds. A source would have to pass pages on while it is itself being filled.
 - One goroutine applies and reads for each copy: about 1.6 µs a change at 10 million members.
-- A read waits for half a pull and then a whole one. So it is never quicker than the primary's queue, however idle the gateway is.
+- A read is never quicker than the primary's queue, however idle the gateway is.

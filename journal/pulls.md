@@ -11,6 +11,7 @@ Most edges pulled through another, and each level had one pull under way.
 | --- | --- | --- |
 | How several pulls avoid bringing the same changes | The source remembers where each chain of pulls has ended | All from the same cursor: three times the bytes. A stream that the source pushes: a second protocol, whose every message must still prove that it is current |
 | Whom an edge pulls from | The primary, on the link of its updates, and so in their packets | Another edge: a feeder of 2 cores pays 2 packets for each pull of each of its edges, and its stalls are theirs. It remains beyond `--fed-edges` |
+| How a ring finds a cursor | It notes where recent pulls have ended: 0.4 µs for a pull of 240 changes, in `BenchmarkPull` | A search of the chunk, which a mark needs twice: 6.2 µs |
 | Which reads a pull covers | All that arrive until its batch leaves the process | Those before it was queued: a read would wait for two batches |
 
 ## Updates behind reads
@@ -34,8 +35,22 @@ Each of these has the same hole. If the board is replaced just before the update
 
 The first build had the driver treat a mark like any read under an ID, which later writes wait for. Updates then took twice as long as before, and every answer was right.
 
+## On small machines, at first
+
+The first run with marks on a cluster was worse than before: at 200,000 a second, an update's p99 was 0.9 to 1.4 s. Marks were refused within a second at every edge, and 10 to 15% of the reads went to the primary.
+The driver follows any long reply under its own ID with `DROPREPLY`, which counted as a write that may replace the board. Only a mark with over 4 KB of changes drew one, and few had that many on one machine.
+
+Falling back is itself a load, so two other ways to it were closed. An overload now slows the stream and does not end it. And a read is no longer relayed after 750 ms if the primary is slow but answers pulls.
+
+## A dead edge, and then a dead primary
+
+At 18,000 requests a second through three edges on one busy machine, neither kill caused an error or showed in any second's p99, and the longest gap in updates was 47 ms. The 17 s on a cluster were not reproduced.
+We infer that they were connections working off a backlog at one change of way for each round trip.
+
 ## What is left
 
+- Each edge gets each change, at 23 bytes for these names: 55 MB/s from the primary for the whole event. The names' common start and the version's step are 9 of those.
+- Edges still fill in rounds. To pass pages on, a filler would have to keep them, or serve them from a tree that it is still building.
 - A plain write has deadlines of its own, and giving one up ends its whole stream. So it still waits for its connection's reads, and the rule of 16 waiting commands remains for it.
 - A script may write any key of its slot, so a slot with steady scripts gets no marks.
 - A read that an update has passed gets `UNKNOWN` if the copy can't reach its mark after all. That takes one entry with more than 4 MiB of changes which does not look it, a failover to a replica whose ring is too short, or a copy that fails its audit.

@@ -90,7 +90,7 @@ func (r *Ring) Pull(buffer List, cursor Cursor, present State) Pull {
 	if !found {
 		return Pull{Lost, from, present.Version, present, list}
 	}
-	if r.chains == nil || len(r.chains) >= mostChains {
+	if r.noteEnd(); r.chains == nil || len(r.chains) >= mostChains {
 		r.chains = map[uint32]served{}
 	}
 	if cursor.Ticket.Chain() != 0 {

@@ -20,6 +20,22 @@ type Ring struct {
 	open   chunk
 	bytes  int // of closed
 	chains map[uint32]served
+	// ends has where recent pulls have ended, by version, since those are the next cursors. It is nil until the first.
+	ends *[512]end
+}
+
+// An end is where the changes after a version begin in their chunk.
+type end struct {
+	version Version
+	offset  int
+}
+
+// noteEnd spares find its search for the present head.
+func (r *Ring) noteEnd() {
+	if r.ends == nil {
+		r.ends = new([512]end)
+	}
+	r.ends[r.head%uint64(len(r.ends))] = end{r.head, len(r.open.list)}
 }
 
 // A chunk has the changes after a version.
@@ -100,6 +116,11 @@ func (r *Ring) find(cursor Version) (chunkAt int, rest List, found bool) {
 		return 0, nil, false
 	}
 	rest, at := r.chunk(i).list, r.chunk(i).base
+	if r.ends != nil {
+		if known := r.ends[cursor%uint64(len(r.ends))]; known.version == cursor {
+			return i, rest[known.offset:], true
+		}
+	}
 	for item := new(Item); at < cursor && rest.Cut(item) == nil; {
 		at += item.Step
 	}
@@ -115,9 +136,9 @@ func (r *Ring) Since(dst List, cursor Version, bytes int) (_ List, reached Versi
 	if !found {
 		return dst, 0, false
 	}
-	end := len(dst) + bytes
+	limit := len(dst) + bytes
 	for dst = append(dst, rest...); i < len(r.closed); dst = append(dst, r.chunk(i).list...) {
-		if i++; len(dst) >= end {
+		if i++; len(dst) >= limit {
 			return dst, r.chunk(i).base, true
 		}
 	}
