@@ -121,6 +121,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [released-replies](released-replies.md): A pop whose reply was never released can be withdrawn by anyone.
 - [pops-released-together](pops-released-together.md): A gateway gets a whole stack of replies at once, and passes them on in order.
 - [pubsub](pubsub.md): A subscription lives at every replica of its slot.
+- [feeds](feeds.md): Changes go through an outbox in each partition, and an expiry is told by the write that removes its key.
 - [message-repeats](message-repeats.md): Messages have IDs, so they can be resent and still arrive once.
 - [message-majorities](message-majorities.md): A message is published by most of its hubs, and goes only to older subscriptions.
 
