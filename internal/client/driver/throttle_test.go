@@ -86,7 +86,7 @@ func TestOpenBlocksKeepTheirPermitsWhileSuchBlocksAreServedSlowly(t *testing.T) 
 		gate := &throttle{limit: leastOpenPermits, cutAt: now(), slowUntil: now()}
 		var underWay atomic.Int32
 		for range 1000 {
-			s := &permit{deadline: now() + time.Hour, isOpen: true, isShared: true}
+			s := &permit{deadline: now() + time.Hour, isOpen: true}
 			s.start = func(bool) {
 				underWay.Add(1)
 				time.AfterFunc(5*longestPermit/2+time.Duration(underWay.Load())*longestPermit/8, func() {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -103,8 +104,9 @@ func TestDecisionThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var elsewhere []string
+			pivot := "pivot:" + name
 			for i := 0; len(elsewhere) < 3; i++ {
-				if key := fmt.Sprint(name, i); cluster.Primary(key) != cluster.Primary(name) && (elsewhere == nil || cluster.Primary(key) == cluster.Primary(elsewhere[0])) {
+				if key := fmt.Sprint(name, i); cluster.Primary(key) != cluster.Primary(pivot) && (elsewhere == nil || cluster.Primary(key) == cluster.Primary(elsewhere[0])) {
 					elsewhere = append(elsewhere, key)
 				}
 			}
@@ -114,31 +116,34 @@ func TestDecisionThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) 
 				Clients: conn.Config{PlainWriteTimeout: time.Hour, Loops: 1},
 			})
 			u, other := connect(t, address), connect(t, address)
-			u.script("DEL " + name + " => :0")
-			resume, cancel := make(chan struct{}), &proxy.Fault{Marker: "CANCEL", Garbles: true, Times: 1}
-			proxies.Inject(proxy.Fault{Marker: "decisive", Stalls: time.Millisecond, Until: resume, Times: 1, Next: cancel})
-			u.send(inBlock(command+" "+name+" 1 decisive", "INCR "+elsewhere[0])...)
+			u.script("DEL " + pivot + " => :0")
+			resume, giveUp := make(chan struct{}), &proxy.Fault{Marker: pivot, Garbles: name != "stays", Stalls: time.Nanosecond, Times: 1}
+			proxies.Inject(proxy.Fault{Marker: "decisive", Stalls: time.Millisecond, Until: resume, Times: 1, Next: giveUp})
+			u.send(inBlock(command+" "+pivot+" 1 decisive", "INCR "+elsewhere[0])...)
 			awaitStruck(t, proxies, 1)
+			var isAwaited atomic.Bool // until the gateway has given the block up
 			if name != "stays" {
+				isAwaited.Store(true)
 				_ = u.socket.(*net.TCPConn).CloseWrite()
+				go func() {
+					_, _ = io.ReadAll(u.socket)
+					isAwaited.Store(false)
+				}()
 			}
-			for began := time.Now(); time.Since(began) < call.LateWrite+300*time.Millisecond; {
+			for began := time.Now(); isAwaited.Load() || time.Since(began) < call.LateWrite+200*time.Millisecond; {
 				block := inBlock("INCR "+elsewhere[1], "INCR "+elsewhere[2])
 				other.send(block...)
 				for range block {
 					other.read()
 				}
 			}
-			if name == "stays" {
-				close(resume)
+			if close(resume); name == "stays" {
 				if got := u.read().String() + u.read().String() + u.read().String() + u.read().String(); !strings.HasSuffix(got, "*[:1 :1]") {
 					t.Errorf("got %s", got)
 				}
 				return
 			}
-			_, _ = io.ReadAll(u.socket)
-			close(resume)
-			other.script("EXISTS "+elsewhere[0]+" => :0", "EXISTS "+name+" => :0") // the first waits for the lock, and so for the pivot's word
+			other.script("EXISTS "+elsewhere[0]+" => :0", "EXISTS "+pivot+" => :0") // the first waits for the lock, and so for the pivot's word
 		})
 	}
 }
