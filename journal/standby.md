@@ -19,8 +19,8 @@ After a jam, primaries stay away for two minutes: 2 of 3,000 simulated runs show
 
 ## What a cut costs
 
-The finale's p99 must stay within 10% with a cut each second. **That is neither shown nor refuted.** `scripts/cuts.sh` runs the finale and the game together, without and then with an archive,
-but it has run only on 8 shared cores at a load of 300: five nodes, 5,000 operations a second of each, for 15 s, with data in memory. The update p99 was 21 ms without and 25 with,
+The finale's p99 must stay within 10% with a cut each second. **That is neither shown nor refuted.** `scripts/cuts.sh` at first ran the finale and the game together, without and then with an archive,
+on 8 shared cores at a load of 300: five nodes, 5,000 operations a second of each, for 15 s, with data in memory. The update p99 was 21 ms without and 25 with,
 in one pair whose generator was 6 and 9 ms late, so both are void. Run it on a quiet machine before building, in both orders.
 
 The same run counted, with a probe in `Ends.Resume` that noted each hold's length and the entries that would have committed but for it:
@@ -42,7 +42,7 @@ That is not one instant, and it changes every step's format. Keep the holds unle
 ### On a quiet machine
 
 `scripts/cuts.sh` at 672a30a4 gave these p99s of updates in ms, without and with the archive: 9.5 and 7.3, 5.0 and 6.0, and with the archive first 4.5 and 6.2. In a fourth pair the host withheld CPU, and two more runs failed or timed out while it did.
-So the archive was slower in two pairs of three, by 20% and 38%, and faster by 23% in one. Runs of 10 s can't resolve 10%. **The limit is still not shown.** Longer runs should turn the archive on and off many times.
+So the archive was slower in two pairs of three, by 20% and 38%, and faster by 23% in one. Runs of 10 s can't resolve 10%. **The limit is still not shown.** The script now freezes and thaws a whole standby many times within one run, which times the pulling too. That has yet to run on a quiet machine.
 
 ## The standby's design
 
