@@ -73,7 +73,7 @@ Idle at 4,096, the standby's leading controller used 14% of a core, and each nod
 ### What the simulator found
 
 `testing/sim` follows a scripted source under its usual faults, and promotes at a random moment. Each partition must go on from the source's history up to one cut. Nine broken rules are each caught within 100 seeds.
-A tenth, a late report of a discarded copy, was not caught in 5,000, and has a unit test. Searches of 20,000 seeds showed these:
+A tenth, a late report of a discarded copy, was not caught in 5,000, and has a unit test. Searches of 20,000 to 30,000 seeds showed these:
 
 | fault | fix |
 | --- | --- |
@@ -83,11 +83,15 @@ A tenth, a late report of a discarded copy, was not caught in 5,000, and has a u
 | A folder copied between saving the map and deleting the copy brought the cluster's own data back | A folder from before a discard is discarded again |
 | A move waited for its whole target to hold the instant at once, but that advances as soon as a majority does | A majority of the target holds it, and the rest have lately |
 | Two hopeful copies on one machine kept the lost holders from ever being refilled | Machines are counted |
+| Going from five copies to three and back left three replicas that needed all three for an instant, one of them the old instant's last holder | A majority is never all |
 | A redirect took a set to have a backup, and a rise of the quorum waited for the set to change | Both are mended |
+
+The last search, of 50,000 seeds, passed.
 
 ### Limits
 
 - No cut succeeds while a source partition lacks a primary.
+- A new leader of the standby's controllers takes no cuts until it has reached the source's.
 - Only the source's controllers are told of a promotion. Its nodes serve until those hear, and after a restart too.
 - While a partition is copied anew, one replica alone holds the instant.
 - A folder put together from data of before `follow` and a log of after it would pass for the source's. The simulator does not make one.

@@ -181,7 +181,7 @@ func (d *Director) nextInstant() *clustermap.Cut {
 func (d *Director) isHeld(cut *pendingCut) bool {
 	for range cut.Ends {
 		p, end := d.state.Map.Partitions[cut.lacking], cut.Ends[cut.lacking]
-		if d.machinesWhere(p, func(h *holder) bool { return h.Holds(end) }) <= broken.If("S3 one replica makes an instant", 0, p.Quorum()) {
+		if d.machinesWhere(p, func(h *holder) bool { return h.Holds(end) }) < broken.If("S3 one replica makes an instant", 1, p.Majority()) {
 			return false
 		}
 		cut.lacking = (cut.lacking + 1) % len(cut.Ends)
@@ -193,7 +193,7 @@ func (d *Director) isHeld(cut *pendingCut) bool {
 func (d *Director) nextHorizon() clustermap.Ends {
 	m, w := d.state.Map, &d.standby
 	if len(w.cuts) == 0 || !slices.ContainsFunc(m.Partitions, func(p *clustermap.Partition) bool {
-		return d.machinesWhere(p, func(h *holder) bool { return h.isFilled() && !h.Lost }) <= p.Quorum()
+		return d.machinesWhere(p, func(h *holder) bool { return h.isFilled() && !h.Lost }) < p.Majority()
 	}) {
 		return nil
 	}
@@ -284,7 +284,7 @@ func (d *Director) nextToDiscard(p *clustermap.Partition, instant *clustermap.Cu
 			nodes, hopeful = append(nodes, replica.Node), append(hopeful, d.state.Map.Node(replica.Node))
 		}
 	}
-	if len(stuck) == 0 || d.state.spanMachines(hopeful, p.Quorum()+1) {
+	if len(stuck) == 0 || d.state.spanMachines(hopeful, p.Majority()) {
 		return nodes
 	}
 	for _, node := range slices.Backward(stuck) {

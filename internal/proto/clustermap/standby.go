@@ -92,6 +92,10 @@ func (s *Standby) Lag(now int64) time.Duration {
 	return time.Duration(max(now-s.Instant.Time, 0)) * time.Millisecond
 }
 
+// Majority returns how many copies of a Following partition must hold an instant. It is never all of them, even while their number
+// changes, since one must keep the old instant while the others are filled anew.
+func (p *Partition) Majority() int { return min(p.Quorum(), len(p.Replicas)/2) + 1 }
+
 // KeepsUp reports whether a majority of a Following partition's replicas are in its set, and work.
 func (p *Partition) KeepsUp(works func(Member) bool) bool {
 	working := 0
@@ -100,7 +104,7 @@ func (p *Partition) KeepsUp(works func(Member) bool) bool {
 			working++
 		}
 	}
-	return working > p.Quorum()
+	return working >= p.Majority()
 }
 
 // A Promotion made a standby take writes.

@@ -121,7 +121,7 @@ func (w *world) standbyChanged(before, next *clustermap.Map) {
 	isNew := old == nil || old.Time != instant.Time
 	for i, p := range next.Partitions {
 		holders := w.holdersOf(p.ID, instant.Ends[i])
-		if isNew && len(w.forgetful) == 0 && !w.historyLost && holders <= min(p.Quorum(), before.Partitions[i].Quorum()) {
+		if isNew && len(w.forgetful) == 0 && !w.historyLost && holders < min(p.Majority(), before.Partitions[i].Majority()) {
 			w.fail(undurableCommit, "%v is the instant of partition %d, and only %d nodes hold it", instant.Ends[i], i, holders)
 		}
 		for _, replica := range p.Replicas {
