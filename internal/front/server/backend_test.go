@@ -33,6 +33,8 @@ type fakeBackend struct {
 	openStreams atomic.Int64
 	pieces      atomic.Int64
 	full        [testPartitions]atomic.Bool
+	// behind also shares every key.
+	behind atomic.Bool
 	// beforeBatch, if set, stands for the time that a commit takes.
 	beforeBatch func()
 
@@ -82,8 +84,8 @@ func (b *fakeBackend) IsFull(p clustermap.PartitionID) bool { return b.full[p].L
 
 func (*fakeBackend) Conclude(twophase.Step) {}
 
-func (*fakeBackend) IsShared(clustermap.PartitionID) bool { return false }
-func (*fakeBackend) IsBehind() bool                       { return false }
+func (b *fakeBackend) IsShared(clustermap.PartitionID) bool { return b.behind.Load() }
+func (b *fakeBackend) IsBehind() bool                       { return b.behind.Load() }
 
 func (*fakeBackend) NewSpeculator() func([]*call.Request) { return func([]*call.Request) {} }
 

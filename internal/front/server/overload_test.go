@@ -108,3 +108,30 @@ func TestCommandThatIsPushedBackJoinsItsQueueInTime(t *testing.T) {
 	f.backend.full[partitionOf("b")].Store(true)
 	f.dial().converse("SET b 1", "+OK")
 }
+
+func TestAHotReadWaitsForItsWriteOnlyWhileTheCoreIsBehind(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only an event loop runs reads speculatively")
+	}
+	t.Parallel()
+	for isBehind, want := range map[bool]int{false: 4, true: 2} {
+		f := start(t, variants[0], conn.Config{}, newFakeBackend())
+		f.backend.behind.Store(isBehind)
+		c, releaseB, releaseC := f.dial(), f.backend.hold("b"), f.backend.hold("c")
+		c.send(once("SET b 1"), "GET b", "GET b", "GET c")
+		submitted := 0
+		f.eventually("the last is submitted", func() (isLast bool) {
+			f.backend.OnCore(func() {
+				submitted = len(f.backend.queue)
+				isLast = submitted > 0 && f.backend.queue[submitted-1].Partition == partitionOf("c")
+			})
+			return isLast
+		})
+		if submitted != want {
+			t.Errorf("the core has %d requests, not %d", submitted, want)
+		}
+		releaseB()
+		releaseC()
+		c.expect("+OK", `"1"`, `"1"`, "_")
+	}
+}
