@@ -95,6 +95,36 @@ func TestDirectWriteInPlaceNeedsNoSeparateSync(t *testing.T) {
 	}
 }
 
+// Only a power cut could show from outside that a write was not synced.
+func TestEveryWriteAsksForASync(t *testing.T) {
+	const unknownFlag = 1 << 30
+	if _, err := writeAt(declining.Fd(), []byte("data"), 0, unknownFlag); err == nil {
+		t.Error("the flags of a write don't reach the kernel")
+	}
+	kernels := writeAt
+	defer func() { writeAt = kernels }()
+	for name, c := range map[string]struct {
+		direct  bool
+		refusal error
+		count   int
+	}{
+		"taken": {direct: true, count: 4}, "declined": {direct: true, refusal: unix.EAGAIN}, "cut short": {direct: true, count: 2}, "cached": {},
+	} {
+		f := &syncCounter{testFile: &testFile{File: must(os.Create(filepath.Join(t.TempDir(), "file")))}}
+		syncedBytes := 0
+		writeAt = func(_ uintptr, _ []byte, _ int64, flags int) (int, error) {
+			if flags&unix.RWF_DSYNC != 0 {
+				syncedBytes += c.count
+			}
+			return c.count, c.refusal
+		}
+		w := &Write{File: f, Direct: c.direct, Data: []byte("data")}
+		if must(0, errors.Join(new(Queue).perform(w), f.Close())); syncedBytes < len(w.Data) && f.syncs == 0 {
+			t.Errorf("a write that was %s is done, and only %d of its bytes were synced", name, syncedBytes)
+		}
+	}
+}
+
 type syncCounter struct {
 	*testFile
 	syncs int

@@ -13,12 +13,15 @@ import (
 // It does not take turns with other syncs, so it must not use the page cache, as some file systems do even for
 // a direct file. RWF_NOWAIT has the kernel decline those writes, and any other that could not start at once.
 func writeThrough(w *Write) (taken bool, err error) {
-	count, err := raw.WriteAt(w.File.Fd(), w.Data, w.Offset, unix.RWF_DSYNC|unix.RWF_NOWAIT)
+	count, err := writeAt(w.File.Fd(), w.Data, w.Offset, unix.RWF_DSYNC|unix.RWF_NOWAIT)
 	if err == nil {
 		return count == len(w.Data), nil
 	}
 	return !slices.Contains(refusals, err), err
 }
+
+// writeAt is replaced by tests.
+var writeAt = raw.WriteAt
 
 var refusals = []error{unix.EAGAIN, unix.EOPNOTSUPP, unix.ENOSYS, unix.EINTR}
 
