@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -23,11 +24,12 @@ import (
 // logs a call.Audit. Each replica that applies it takes a digest of its copy in
 // the background, and sends the others one frame of varints:
 //
-//	partition | epoch | sequence number | digest | origin [| miscounts | digest of other keys]
+//	partition | epoch | sequence number | digest | origin [| miscounts | digest of other keys] [| the digest's parts]
 //
 // The origin is the sender, unless its copy came by a snapshot and has not been through an audit at which three
 // machines agreed. Then it is the origin that the snapshot named, since a copy and its source share one vote.
-// A replica that finds itself outvoted is quarantined, and so gets a fresh copy. oldhashes.go says when the last two are sent.
+// A replica that finds itself outvoted is quarantined, and so gets a fresh copy. oldhashes.go says when the two after the origin
+// are sent. The parts are sent from Level6 on, and serve only to explain a difference.
 const purposeDigest peer.Purpose = "digest"
 
 const (
@@ -144,11 +146,13 @@ func (a *auditor) digest(p clustermap.PartitionID, origin clustermap.NodeID, tak
 		n.logger.Error("a copy contradicts itself", "partition", p, "error", err)
 		digest, err = inconsistentDigest, nil
 	}
+	parts := taken.Parts()
 	err = errors.Join(err, taken.Close())
 	n.OnCore(func() {
 		a.running--
 		a.digesting[p]--
 		if err == nil && n.life.Err() == nil {
+			a.ballots.open(p, at).parts[n.self.Node] = parts
 			a.vote(p, at, n.self.Node, origin, digest, hashes)
 		}
 	})
@@ -160,6 +164,9 @@ func (a *auditor) digest(p clustermap.PartitionID, origin clustermap.NodeID, tak
 	m, frame := n.Map(), wire.AppendUint(nil, uint64(p), uint64(at.Epoch), uint64(at.Seq), digest, uint64(origin))
 	if hashes != nil {
 		frame = wire.AppendUint(frame, hashes.Miscounts, hashes.OtherKeys)
+	}
+	if m.Level >= clustermap.Level6 {
+		frame = wire.AppendUint(frame, parts[:]...)
 	}
 	for _, other := range m.Partitions[p].Replicas {
 		if other.Node != n.self.Node {
@@ -194,12 +201,25 @@ func (a *auditor) receive(from clustermap.Member, conn *peer.Conn) error {
 	p := clustermap.PartitionID(in.Uint())
 	at := clustermap.Position{Epoch: clustermap.Epoch(in.Uint()), Seq: clustermap.Seq(in.Uint())}
 	digest, origin := in.Uint(), clustermap.NodeID(in.Uint())
+	var rest []uint64
+	for in.Len() > 0 && in.Err() == nil {
+		rest = append(rest, in.Uint())
+	}
+	var parts *snapshot.Parts
+	if start := len(rest) - len(parts); start >= 0 {
+		rest, parts = rest[:start], (*snapshot.Parts)(rest[start:])
+	}
 	var hashes *snapshot.HashFindings
-	if in.Len() > 0 {
-		hashes = &snapshot.HashFindings{Miscounts: in.Uint(), OtherKeys: in.Uint()}
+	if len(rest) >= 2 {
+		hashes = &snapshot.HashFindings{Miscounts: rest[0], OtherKeys: rest[1]}
 	}
 	if in.Err() == nil {
-		a.node.OnCore(func() { a.vote(p, at, from.Node, origin, digest, hashes) })
+		a.node.OnCore(func() {
+			if parts != nil {
+				a.ballots.open(p, at).parts[from.Node] = *parts
+			}
+			a.vote(p, at, from.Node, origin, digest, hashes)
+		})
 	}
 	return in.Err()
 }
@@ -240,7 +260,8 @@ func (a *auditor) vote(p clustermap.PartitionID, at clustermap.Position, voter, 
 	a.disputed++
 	most := slices.Max(slices.Collect(maps.Values(support)))
 	outvoted := support[own] < most
-	n.logger.Error("replicas hold different data", "partition", p, "position", at, "this_copy_is_outvoted", outvoted)
+	n.logger.Error("replicas hold different data", "partition", p, "position", at, "this_copy_is_outvoted", outvoted,
+		"differing_parts", b.differences(n.self.Node), "own_parts", fmt.Sprintf("%x", b.parts[n.self.Node]))
 	switch {
 	case outvoted:
 		n.host.Distrust(p)

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -16,6 +17,8 @@ type ballot struct {
 	origins map[clustermap.NodeID]clustermap.NodeID
 	// hashes is empty unless the partition's were in doubt.
 	hashes map[clustermap.NodeID]snapshot.HashFindings
+	// parts has this node's, and from Level6 the others'.
+	parts map[clustermap.NodeID]snapshot.Parts
 }
 
 // openBallots is how many of a partition's audits may wait for their digests. With a short
@@ -31,7 +34,7 @@ func (box ballotBox) open(p clustermap.PartitionID, at clustermap.Position) ball
 	if i := slices.IndexFunc(ballots, func(b ballot) bool { return b.at == at }); i >= 0 {
 		return ballots[i]
 	}
-	added := ballot{at, map[clustermap.NodeID]uint64{}, map[clustermap.NodeID]clustermap.NodeID{}, map[clustermap.NodeID]snapshot.HashFindings{}}
+	added := ballot{at, map[clustermap.NodeID]uint64{}, map[clustermap.NodeID]clustermap.NodeID{}, map[clustermap.NodeID]snapshot.HashFindings{}, map[clustermap.NodeID]snapshot.Parts{}}
 	box[p] = append(ballots[max(len(ballots)+1-openBallots, 0):], added)
 	return added
 }
@@ -39,6 +42,17 @@ func (box ballotBox) open(p clustermap.PartitionID, at clustermap.Position) ball
 // close forgets an audit and all before it. Their verdicts could condemn a copy that this one has had replaced.
 func (box ballotBox) close(p clustermap.PartitionID, at clustermap.Position) {
 	box[p] = slices.DeleteFunc(box[p], func(b ballot) bool { return !at.Less(b.at) })
+}
+
+// differences names the parts in which some copy is known to differ from a node's.
+func (b ballot) differences(node clustermap.NodeID) string {
+	var names []string
+	own := b.parts[node]
+	for _, other := range b.parts {
+		names = append(names, own.DifferencesFrom(&other)...)
+	}
+	slices.Sort(names)
+	return cmp.Or(strings.Join(slices.Compact(names), ", "), "unknown")
 }
 
 // count returns how many machines have voted, and how many independent votes each digest has. Two nodes of one

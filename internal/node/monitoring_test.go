@@ -257,6 +257,9 @@ func TestAnAuditReplacesACopyThatHasDrifted(t *testing.T) {
 
 	backup.Start()
 	awaitMetric(t, backup, "quarantines_total", 1)
+	if !strings.Contains(backup.Log(), "differing_parts=keys ") {
+		t.Error("the log does not say that the keys differ")
+	}
 	awaitMetric(t, backup, "snapshots_installed_total", 1)
 	cluster.MustRun("move", "--key", key, "--to", backup.Name)
 	if got, err := client.Get(t.Context(), key).Result(); got != "right" {

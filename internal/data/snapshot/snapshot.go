@@ -16,10 +16,13 @@ import (
 )
 
 // Snapshot is a partition at one instant, which can be streamed. Use and close it off the core.
-type Snapshot struct{ *values.Snapshot }
+type Snapshot struct {
+	*values.Snapshot
+	parts Parts
+}
 
 // Open opens a snapshot of a partition at its applied position.
-func Open(p *values.Partition) *Snapshot { return &Snapshot{p.Snapshot()} }
+func Open(p *values.Partition) *Snapshot { return &Snapshot{Snapshot: p.Snapshot()} }
 
 // Stage reads a stream onto the disk, beside the live data, and reads nothing beyond its end. Call it off the core.
 func Stage(into *values.Store, source io.Reader) (*records.Staged, error) {
@@ -79,5 +82,6 @@ func (s *Snapshot) digest(walkKeys func(values.Visitor) error) (uint64, error) {
 	for _, dates := range forgotten {
 		buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(dates.From)), uint64(dates.To))
 	}
+	s.noteParts(digest.Sum64(), xxhash.Sum64(buffer[8:]))
 	return xxhash.Sum64(buffer), err
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,9 +18,38 @@ import (
 	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/testing/storetest"
 )
+
+func TestPartsSayWhereTwoDigestsDiffer(t *testing.T) {
+	t.Parallel()
+	core, id := storetest.Open(t, records.Options{}), records.PartitionID(0)
+	partsAfter := func(change func(*values.Tx)) snapshot.Parts {
+		id++
+		storetest.ApplyAt(core, id, 1, change)
+		taken := storetest.SnapshotOf(core, id)
+		_, err := taken.Digest()
+		storetest.Must(t, errors.Join(err, taken.Close()))
+		return taken.Parts()
+	}
+	withGrant := func(growth int64) func(*values.Tx) {
+		return func(tx *values.Tx) {
+			tx.SetSettings(clustermap.Settings{Level: clustermap.NewestLevel, DiskGrant: clustermap.DiskGrant{Given: true, Growth: growth}})
+		}
+	}
+	usual := partsAfter(withGrant(1))
+	for want, change := range map[string]func(*values.Tx){
+		"":           withGrant(1),
+		"disk grant": withGrant(2),
+		"keys":       func(tx *values.Tx) { withGrant(1)(tx); tx.Key([]byte("k")).Set().Add([]byte("member")) },
+	} {
+		if other := partsAfter(change); strings.Join(usual.DifferencesFrom(&other), ", ") != want {
+			t.Errorf("they differ in %q, want %q", usual.DifferencesFrom(&other), want)
+		}
+	}
+}
 
 func TestCollectionsArriveWholeAtEveryBoundary(t *testing.T) {
 	t.Parallel()
