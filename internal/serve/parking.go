@@ -77,6 +77,8 @@ func (a *admission) startPoll(p pending) (handled bool) {
 		a.park(p.Request, true)
 	case p.popsForSilentGateway():
 		h.finish(p.Request, call.Unavailable) // its gateway would give no verdict, and comes again if it lives
+	case p.Wait.IsLate(h.Now()) && p.PopName == nil && mode == call.WaitOneRound:
+		h.finish(p.Request, call.Unavailable) // its cancel may be stuck on the link, and no verdict could undo it
 	case mode == call.WaitToPeek && (empty == nil || a.mayFollowPush(p)):
 		p.Reply.Body = resp.AppendOK(p.Reply.Body)
 		h.finish(p.Request, call.Done) // a hint needs no confirmation

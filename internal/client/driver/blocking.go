@@ -49,6 +49,7 @@ type blockingPop struct {
 	id           []byte
 	isFirstRound bool
 	doubtful     bool // a round under id may have popped
+	needsLease   bool // it is a gateway's plain write, and can't be withdrawn (startby.go)
 }
 
 // Block runs a blocking command, whose keys may span slots, and keeps it. If ctx ends while the
@@ -57,6 +58,7 @@ func (c Caller) Block(ctx context.Context, cmd *command.Command, began time.Time
 	timeout, _ := cmd.Timeout() // a node reports a bad one
 	b := &blockingPop{client: c.client, Command: cmd, began: began.Sub(processStart), grace: c.client.options.Timeout, id: cmd.RequestID}
 	b.deadline, b.pop, b.gate, b.waiting = b.began+timeout, c.pop, c.gate, cmp.Or(c.waiting, context.Background())
+	b.needsLease = c.lateAt != 0 && !c.pop.isProvisional()
 	if c.mode == forwarded { // nobody waits for the outcome
 		b.grace = longestRun
 	}
@@ -204,7 +206,7 @@ func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte
 	for _, arg := range args {
 		wire = resp.AppendArgument(wire, arg)
 	}
-	return b.client.park(ctx, b.waiting, b.place, b.pop, key, wire)
+	return b.client.park(ctx, b, key, wire)
 }
 
 // withdraw keeps the rounds in doubt from ever running, and then returns a null. If one has run, it returns

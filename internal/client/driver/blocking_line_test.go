@@ -95,7 +95,7 @@ func TestWaiterHasNoTurnBehindARoundWhoseRefusalHasOnlyBeenRead(t *testing.T) {
 	c := f.client(Options{QuietAfter: time.Hour})
 	first, _ := c.identity.waitLines.join(c, 0)
 	second, _ := c.identity.waitLines.join(c, 0)
-	round := &sentRound{site: new(waitSite), link: c.parkLinkTo(c.options.Seeds[0]), isAnswered: new(atomic.Bool)}
+	round := &sentRound{site: new(waitSite), link: c.parkLinkTo(c.options.Seeds[0]).Link, isAnswered: new(atomic.Bool)}
 	if first.noteRound(round); !second.hasTurn() {
 		t.Fatal("it has no turn behind a round that is under way")
 	}

@@ -12,7 +12,6 @@ import (
 
 	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/proto/duplex"
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/pubsub"
 )
@@ -53,7 +52,7 @@ type Client struct {
 	edges         edgeRoutes
 	gaps          map[string]time.Duration     // see SpaceBatches
 	forgettable   map[clustermap.Slot][][]byte // the finished attempts of blocks across slots, by pivot
-	parkLinks     map[string]*duplex.Link      // by address
+	parkLinks     map[string]*parkLink         // by address
 	waitSites     map[int]*waitSite            // by partition
 	observers     map[string]bool              // by address
 	relay         *pubsub.Relay                // nil until it is needed
@@ -114,7 +113,7 @@ func newClient(options Options, cluster *identity) *Client {
 	}
 	c.life, c.end = context.WithCancelCause(context.Background())
 	c.pops.closing, c.pops.beginClose = context.WithCancel(context.Background())
-	c.parkLinks = make(map[string]*duplex.Link)
+	c.parkLinks = make(map[string]*parkLink)
 	c.waitSites, c.observers = make(map[int]*waitSite), make(map[string]bool)
 	c.throttle.limit = firstPermits
 	c.clock.set(time.Now().UnixMilli(), now()) // until a node says better

@@ -34,13 +34,18 @@ func (c *Client) dialSide(ctx context.Context, address string, modes []string) (
 	return socket, nil
 }
 
-// parkLinkTo returns the link that a node's parked calls share.
-func (c *Client) parkLinkTo(address string) *duplex.Link {
+// A parkLink is the one that a node's parked calls share.
+type parkLink struct {
+	*duplex.Link
+	lease startLease
+}
+
+func (c *Client) parkLinkTo(address string) *parkLink {
 	c.mu.Lock()
 	defer c.unlock()
 	if l := c.parkLinks[address]; l == nil || l.Life().Err() != nil {
 		dial := func(ctx context.Context) (net.Conn, error) { return c.dialSide(ctx, address, parkModes) }
-		c.parkLinks[address] = duplex.Open(c.life, duplex.Options{Address: address, Dial: dial, Patience: c.options.patience()})
+		c.parkLinks[address] = &parkLink{Link: duplex.Open(c.life, duplex.Options{Address: address, Dial: dial, Patience: c.options.patience()})}
 	}
 	return c.parkLinks[address]
 }
@@ -48,7 +53,8 @@ func (c *Client) parkLinkTo(address string) *duplex.Link {
 // park runs a command that may wait at a key's primary. If ctx ends first, it has the node
 // end the command, and still waits for the outcome, until that primary is replaced.
 // If waiting ends, the command times out where it stands in line. It is cancelled only if its node does not see to that.
-func (c *Client) park(ctx, waiting context.Context, place *linePlace, provisional *ProvisionalPop, key, wire []byte) (Reply, error) {
+func (c *Client) park(ctx context.Context, round *blockingPop, key, wire []byte) (Reply, error) {
+	waiting, place, provisional := round.waiting, round.place, round.pop
 	b := c.enterWaitSite(key)
 	defer c.leaveWaitSite(b)
 	type outcome struct {
@@ -62,6 +68,9 @@ func (c *Client) park(ctx, waiting context.Context, place *linePlace, provisiona
 			answered <- first
 		}
 		return isFirst
+	}
+	if round.needsLease {
+		defer link.holdLease(c)()
 	}
 	place.noteServed(false)
 	tag := link.Send(wire, func(frame []byte, err error) {
@@ -92,7 +101,7 @@ func (c *Client) park(ctx, waiting context.Context, place *linePlace, provisiona
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	defer context.AfterFunc(ctx, cancel)()
-	place.noteRound(&sentRound{site: b, link: link, isAnswered: &isAnswered, recall: end})
+	place.noteRound(&sentRound{site: b, link: link.Link, isAnswered: &isAnswered, recall: end})
 	inLineBy := now() + heldRound // many return together, and their primary must first put them in order
 	defer context.AfterFunc(waiting, func() {
 		select {

@@ -2,6 +2,8 @@ package driver
 
 import (
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	turns "lanternfall.example/tallow/internal/proto/call"
@@ -51,17 +53,23 @@ func (c *conn) limitStart(r *request, now instant) {
 
 // nameStart sends a time, or zero for none. A large write may take any time to cross, so it need only begin to arrive by then.
 func (c *conn) nameStart(by instant, isLarge bool) {
-	args, clock := []string{"TALLOW", "BY", "0"}, &c.client.clock
-	if read := c.start.clock.readAt.Load(); read != 0 && by-instant(read) < readingInterval {
-		clock = &c.start.clock
-	}
-	if c.start.by = by; by != 0 {
-		args[2] = strconv.FormatInt(clock.estimate(by).Time, 10)
-	}
+	args := c.start.name(c.client, by)
 	if isLarge {
 		args, c.start.by = append(args, "NOW"), longPast
 	}
 	c.ask(resp.AppendCommand(nil, args...), func(reply Reply, _ error) { c.start.clock.hear(reply) })
+}
+
+// name puts a time in force, and returns the command that tells the node.
+func (s *startLimit) name(c *Client, by instant) []string {
+	args, clock := []string{"TALLOW", "BY", "0"}, &c.clock
+	if read := s.clock.readAt.Load(); read != 0 && by-instant(read) < readingInterval {
+		clock = &s.clock
+	}
+	if s.by = by; by != 0 {
+		args[2] = strconv.FormatInt(clock.estimate(by).Time, 10)
+	}
+	return args
 }
 
 // noteLate follows a refusal for that time. If even a renewed time was too short, the link is that slow, and the next allows for it.
@@ -69,4 +77,48 @@ func (c *conn) noteLate(r *request, now instant) {
 	if c.start.by = longPast; r.attempt.sentAt >= r.lateAt {
 		r.slowestTrip = max(r.slowestTrip, now-r.attempt.sentAt)
 	}
+}
+
+// A blocking move may be fed at any time, and its cancel be stuck on the link just then. So while a link has such rounds, it keeps
+// renewing its time, which holds for those that are parked too. Each renewal follows the cancels of all the clients that have left.
+
+const leaseRenewal = 150 * time.Millisecond
+
+type startLease struct {
+	mu sync.Mutex
+	startLimit
+	holders int
+	// trip is how long the latest renewal took to be answered. A slow link needs that much more.
+	trip atomic.Int64
+}
+
+// holdLease must precede the round that needs it.
+func (l *parkLink) holdLease(c *Client) (release func()) {
+	l.lease.mu.Lock()
+	defer l.lease.mu.Unlock()
+	if l.lease.holders++; l.lease.by == 0 {
+		l.renewLease(c)
+	}
+	return func() {
+		l.lease.mu.Lock()
+		defer l.lease.mu.Unlock()
+		l.lease.holders--
+	}
+}
+
+// renewLease lifts the limit if no round needs it. The lease's mutex must be held.
+func (l *parkLink) renewLease(c *Client) {
+	lease, sentAt, by := &l.lease, now(), instant(0)
+	if lease.holders > 0 {
+		by = sentAt + turns.LateWrite + time.Duration(lease.trip.Load())
+		time.AfterFunc(leaseRenewal, func() {
+			lease.mu.Lock()
+			defer lease.mu.Unlock()
+			l.renewLease(c)
+		})
+	}
+	l.Send(resp.AppendCommand(nil, lease.name(c, by)...), func(reply []byte, _ error) {
+		lease.clock.hear(reply)
+		lease.trip.Store(int64(now() - sentAt))
+	})
 }

@@ -25,7 +25,7 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 			h.postOutcome(op, reply, nil)
 		}
 	}
-	kept, began, caller := parsed.Clone(), time.Now().Add(-h.conn.TimeInDoubt()), h.client.InTurn(call.Turn{}).ForPop(provisional)
+	kept, began, caller := parsed.Clone(), time.Now().Add(-h.conn.TimeInDoubt()), h.limitStart(h.client.InTurn(call.Turn{}), op).ForPop(provisional)
 	ctx, end := context.WithCancelCause(context.Background())
 	giveUp := func() {
 		if h.conn.HasLeft() {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -60,6 +61,63 @@ func TestWriteThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) {
 			awaitStruck(t, proxies, 2)
 			time.Sleep(300 * time.Millisecond) // a write that has started has time to show
 			connect(t, address).script("EXISTS " + key + " => :0")
+		})
+	}
+}
+
+// The round is parked in time, or read late. It is then fed while its cancel is stuck on the link.
+func TestBlockingMoveOnAStalledLinkRunsOnlyIfItsClientHasStayed(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	const move, push, length = "BLMOVE @jobs @done LEFT LEFT 0", "RPUSH @jobs job => :1", "LLEN @jobs => :1"
+	for name, scene := range map[string]struct {
+		prepare, wait, feed, check string
+		isParked, stays            bool
+	}{
+		"parked": {wait: move, feed: push, check: length, isParked: true},
+		"late":   {wait: move, feed: push, check: length},
+		"stays":  {wait: move, feed: push, check: "LLEN @done => :1", isParked: true, stays: true},
+		"group": {
+			prepare: "XGROUP CREATE @jobs g $ MKSTREAM => +OK", wait: "XREADGROUP GROUP g c BLOCK 0 STREAMS @jobs >",
+			feed: `XADD @jobs 1-1 f v => "1-1"`, check: "XACK @jobs g 1-1 => :0", isParked: true,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			proxies, tagged := proxy.Start(t, cluster.Seeds()), strings.NewReplacer("@", "{"+name+"}").Replace
+			u := connect(t, start(t, Config{
+				Cluster: driver.Options{Seeds: cluster.Seeds(), Dial: proxy.Dialer(proxies.Addresses), Timeout: time.Hour, QuietAfter: time.Hour},
+			}))
+			other := connect(t, start(t, Config{
+				Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: time.Hour}, Clients: conn.Config{PlainWriteTimeout: time.Hour},
+			}))
+			other.script(tagged(cmp.Or(scene.prepare, "DEL @jobs => :0")))
+			resume := make(chan struct{})
+			stall := proxy.Fault{Marker: "PARK", Stalls: time.Millisecond, Until: resume, Times: 1, Next: &proxy.Fault{Marker: "CANCEL", Garbles: true, Times: 1}}
+			strikes := int64(1)
+			if scene.isParked { // the round passes, and the next ping does not
+				ping := stall
+				ping.Marker = "PING"
+				stall, strikes = proxy.Fault{Marker: "PARK", Stalls: time.Millisecond, Times: 1, Next: &ping}, 2
+			}
+			proxies.Inject(stall)
+			u.send(tagged(scene.wait))
+			awaitStruck(t, proxies, strikes)
+			if !scene.stays {
+				_ = u.socket.(*net.TCPConn).CloseWrite()
+			}
+			time.Sleep(3 * call.LateWrite)
+			other.script(tagged(scene.feed))
+			if scene.isParked && !scene.stays {
+				other.script(tagged(scene.check))
+			}
+			close(resume)
+			if scene.stays {
+				u.read()
+			} else {
+				_, _ = io.ReadAll(u.socket)
+			}
+			other.script(tagged(scene.check))
 		})
 	}
 }

@@ -45,11 +45,13 @@ func (h *handler) parkForRound(op *conn.Call, whole *command.Command) {
 		op.Refuse(command.ErrNotInteger.Error())
 	case !parsed.Spec.Is(command.Blocks), mode != call.WaitOneRound && mode != call.WaitToPeek:
 		op.Refuse("ERR TALLOW PARK needs POP or PEEK, two times and a blocking command")
+	case mode == call.WaitOneRound && parsed.Writes() && !parsed.IsRevocable() && h.isPastStart():
+		op.Refuse(call.ErrLate.Error())
 	case h.mayRelay() && h.relays(parsed.Key):
 		h.relay(op).Run(op, whole)
 	default:
 		round := min(time.Duration(limit)*time.Microsecond, h.server.currentMap().IDRetention/roundsPerRetention)
-		wait := &call.Wait{Mode: mode, Age: time.Duration(age) * time.Microsecond}
+		wait := &call.Wait{Mode: mode, Age: time.Duration(age) * time.Microsecond, StartBy: &h.roundsStartBy}
 		if wait.Age > longestAge {
 			wait.Age, wait.Since = 0, call.FarFuture-wait.Age
 		}

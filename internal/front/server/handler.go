@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/copies"
@@ -19,6 +20,8 @@ type handler struct {
 	probe uint64
 	// startBy is when the connection's writes come too late, or zero.
 	startBy time.Duration
+	// roundsStartBy is the same in the cluster's time. It holds for the rounds that are parked already too.
+	roundsStartBy atomic.Int64
 	// relaying is nil until the node first serves the connection as an edge.
 	relaying *relaying
 	seats    []seat

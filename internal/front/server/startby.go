@@ -11,6 +11,7 @@ import (
 // limitStart handles TALLOW BY, by which a gateway keeps a write from starting after its cancel was sent, though not yet read.
 func (h *handler) limitStart(op *conn.Call, unixMilli int64, isJudgedNow bool) {
 	now := h.server.backend.Time()
+	h.roundsStartBy.Store(unixMilli)
 	switch left := time.UnixMilli(unixMilli).Sub(time.UnixMilli(now)); {
 	case unixMilli == 0, isJudgedNow && left >= 0:
 		h.startBy = 0

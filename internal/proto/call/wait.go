@@ -21,12 +21,23 @@ type Wait struct {
 	Ended atomic.Bool
 	// IsSilent, if set, reports whether the link that the request came on has stopped showing signs of life. The core calls it.
 	IsSilent func() bool
+	// StartBy, if set and not zero, is the cluster's time in Unix milliseconds after which it may take nothing. Its link keeps renewing that.
+	StartBy *atomic.Int64
 	// Waiter belongs to the core. It is set from when the request first waits until it is finished.
 	Waiter interface{ Review() }
 }
 
 // FarFuture is a Unix time. A round gives its Since as the age that it will have then, by which a node of release 0.3 orders it too.
 const FarFuture = 140 * 365 * 24 * time.Hour
+
+// IsLate reports whether a time is past StartBy. The wait may be nil.
+func (w *Wait) IsLate(unixMilli int64) bool {
+	if w == nil || w.StartBy == nil {
+		return false
+	}
+	by := w.StartBy.Load()
+	return by != 0 && unixMilli > by
+}
 
 // Review has the core look at a request whose wait has ended.
 func (w *Wait) Review() {
