@@ -100,6 +100,12 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 }
 
 func (t *Transaction) timeOut() {
+	if left := t.timeLeft(t.caller.client.options.Timeout); left > 0 {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.timer.Reset(left)
+		return
+	}
 	grace := wordGrace
 	if t.isAwaited { // only this client can fetch the reply, and nobody is about to repeat the block blindly
 		grace = longestRun
@@ -107,8 +113,14 @@ func (t *Transaction) timeOut() {
 	t.stop(ErrUnavailable+Error(" the block's partitions did not serve it, or other blocks kept its keys locked, for "+t.caller.client.options.Timeout.String()), grace)
 }
 
-// Expire is for a gateway, whose client can wait no longer.
-func (t *Transaction) Expire() { t.stop(errExpired, wordGrace) }
+// Expire is for a gateway, whose client has had no reply for some timeout. It reports false if the transaction has made progress meanwhile.
+func (t *Transaction) Expire(timeout time.Duration) bool {
+	if t.timeLeft(timeout) > 0 {
+		return false
+	}
+	t.stop(errExpired, wordGrace)
+	return true
+}
 
 func (t *Transaction) stop(cause error, grace time.Duration) {
 	t.handle(func() {

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -35,6 +36,8 @@ type throttle struct {
 	cutFrom          int
 	// matchesUntil is a while after a gateway's last open block came.
 	matchesUntil instant
+	// servedAt is when a block was last served.
+	servedAt instant
 }
 
 // A permit is one transaction's leave to run, which it waits for, holds, and gives up. The throttle's mutex guards it.
@@ -50,6 +53,8 @@ type permit struct {
 	// onTurn, if set, is called when it has been taken.
 	onTurn func()
 
+	// lineMovedAt is the throttle's servedAt as of its turn.
+	lineMovedAt instant
 	takenAt     instant
 	taken, left bool
 	hasHadTurn  bool
@@ -101,6 +106,9 @@ func (t *throttle) isSlow(s *permit) bool {
 // slowly none makes way, or the limit would bound only how many start in each longestPermit.
 func (t *throttle) end(s *permit, served bool) {
 	t.mu.Lock()
+	if served {
+		t.servedAt = now()
+	}
 	if served && t.isSlow(s) {
 		t.slowUntil = max(t.slowUntil, now()+longestPermit)
 	}
@@ -137,7 +145,7 @@ func (t *throttle) next() (_ *permit, inTime bool) {
 		if s.left {
 			continue
 		}
-		s.hasHadTurn = true
+		s.hasHadTurn, s.lineMovedAt = true, t.servedAt
 		if s.taken = now() < s.deadline; s.taken {
 			t.held, s.takenAt = t.held+1, now()
 			s.timer = time.AfterFunc(longestPermit, func() { t.review(s) })
@@ -145,6 +153,16 @@ func (t *throttle) next() (_ *permit, inTime bool) {
 		return s, s.taken
 	}
 	return nil, false
+}
+
+// lastProgress returns when a block was last served, before a permit's turn came.
+func (t *throttle) lastProgress(s *permit) instant {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if s.hasHadTurn || s.left {
+		return s.lineMovedAt
+	}
+	return t.servedAt
 }
 
 // noteStep takes the time of a step that was served as first sent. One that began before the last cut can only deepen that.
@@ -176,7 +194,10 @@ func (t *Transaction) start() {
 	options := &t.caller.client.options
 	t.permit.deadline, t.permit.isShared = now()+options.Timeout/4, t.caller.mode == forwarded
 	t.permit.isOpen = t.opens
-	if options.Patient {
+	switch {
+	case t.caller.turn.Patient: // see timeLeft
+		t.permit.deadline = math.MaxInt64
+	case options.Patient:
 		t.permit.deadline += options.Timeout / 2
 	}
 	t.permit.start = func(inTime bool) {
@@ -187,6 +208,18 @@ func (t *Transaction) start() {
 		}
 	}
 	t.caller.client.throttle.enter(&t.permit)
+}
+
+// timeLeft is for a transaction whose timeout has passed. That of a patient client counts only from when the line last moved before it.
+func (t *Transaction) timeLeft(timeout time.Duration) time.Duration {
+	if !t.caller.turn.Patient {
+		return 0
+	}
+	movedAt := t.caller.client.throttle.lastProgress(&t.permit)
+	if movedAt == 0 {
+		return 0
+	}
+	return max(movedAt+timeout-now(), 0)
 }
 
 // AwaitStart reports whether a gateway's transaction waits for a permit. If so, it calls started once it has one.

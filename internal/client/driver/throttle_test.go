@@ -51,6 +51,38 @@ func TestThrottleFollowsTheSpeedOfSteps(t *testing.T) {
 	})
 }
 
+func TestPlainBlockTimesOutOnlyOnceTheLineStandsStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = time.Second
+		c := &Client{options: Options{Timeout: timeout}}
+		caller := Caller{client: c}
+		caller.turn.Patient = true
+		plain, withID := &Transaction{caller: caller}, &Transaction{caller: Caller{client: c}}
+		plain.start() // the limit is zero, so it waits
+		hasStarted := false
+		plain.permit.start = func(inTime bool) { hasStarted = inTime }
+		expect := func(when string, want time.Duration) {
+			t.Helper()
+			if left, other := plain.timeLeft(timeout), withID.timeLeft(timeout); left != want || other != 0 {
+				t.Errorf("%s it has %v left, and one with an ID %v; want %v and none", when, left, other, want)
+			}
+		}
+		time.Sleep(10 * timeout)
+		c.throttle.end(new(permit), false)
+		expect("behind blocks that fail", 0)
+		c.throttle.end(new(permit), true)
+		expect("behind one that is served", timeout)
+
+		c.throttle.limit = 1
+		if c.throttle.admit(); !hasStarted {
+			t.Error("it was refused at its turn")
+		}
+		time.Sleep(timeout / 4)
+		c.throttle.end(new(permit), true)
+		expect("once it has started", 3*timeout/4)
+	})
+}
+
 func TestGatewaysBlocksDoNotTakeTurnsBehindSlowCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := &throttle{limit: leastPermits, slowUntil: now() + time.Hour}

@@ -134,6 +134,9 @@ func (ln *Line) Pipeline() *pipeline.Pipeline { return &ln.pipe }
 // Now returns the time since the server started, as of the worker's present turn.
 func (ln *Line) Now() time.Duration { return ln.worker.now }
 
+// PlainWriteTimeout is that of the host.
+func (ln *Line) PlainWriteTimeout() time.Duration { return ln.worker.host.PlainWriteTimeout }
+
 // Loop returns the event loop that runs the connection, or nil if it has a goroutine of its own.
 func (ln *Line) Loop() transport.Loop { return ln.worker.loop }
 

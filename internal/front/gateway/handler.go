@@ -159,7 +159,7 @@ func (h *handler) Expire(op *conn.Call) bool {
 	case isWalk:
 		h.walk.stop()
 	case h.across[op] != nil:
-		h.across[op].Expire()
+		return h.across[op].Expire(h.conn.PlainWriteTimeout())
 	default:
 		h.streamOf(op).ExpireTurns(op.Slot, op.Number)
 	}
