@@ -28,6 +28,7 @@ import (
 //	time       the cluster's time, as last noted
 //	lock       held while a node runs
 //	peers      how far the peers' logs had got, when the node last heard no controller
+//	starts     a random number for each recent start, with the log's length at the time
 //	crash      the trace of the last run, if it panicked
 //	halted     the partitions whose changes the last run panicked in saving
 //	log/       the shared log
@@ -40,6 +41,7 @@ const (
 	mapFile       = "map"
 	timeFile      = "time"
 	peerMarksFile = "peers"
+	startsFile    = "starts"
 	lockFile      = "lock"
 	crashFile     = "crash"
 	haltedFile    = "halted"

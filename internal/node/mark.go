@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"slices"
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/sys/marks"
 )
 
 // openMark compares the log with its mark outside the folder. It must come before anything is logged, and after all else that changes the disk ID.
@@ -15,17 +17,20 @@ func (n *Node) openMark() (err error) {
 	if err := n.leaveOriginal(); err != nil {
 		return err
 	}
+	starts := n.folder.starts()
+	hasBranched := n.config.Marks.HasBranched(n.saved.process.Path, n.folder.Disk, starts)
 	if n.mark, err = n.config.Marks.Open(n.saved.process.Path, n.folder.Disk, n.logger); err != nil {
 		return err
 	}
 	durable, reached := uint64(n.log.Durable()), max(n.mark.Found, n.markAtLastPath())
-	if reached <= durable {
+	if reached <= durable && !hasBranched {
+		n.noteStart(starts.With(durable))
 		n.mark.Store(durable)
 		n.noteMove()
 		return nil
 	}
 	n.logger.Warn("the folder lacks writes that it once had, as if put back from an older copy; it counts as empty until it has caught up",
-		"log_mark", durable, "reached", reached)
+		"log_mark", durable, "reached", reached, "has_run_elsewhere", hasBranched)
 	if err := n.mark.Close(); err != nil { // it stays, in case the same copy is put back again
 		return err
 	}
@@ -36,12 +41,28 @@ func (n *Node) openMark() (err error) {
 	if n.mark, err = n.config.Marks.Open(n.saved.process.Path, n.folder.Disk, n.logger); err != nil {
 		return err
 	}
+	n.noteStart(starts.With(durable))
 	n.mark.Store(durable)
 	if n.saved.inSameCluster() {
 		n.mark.NoteRivals(n.saved.process.Path, was, n.logger)
 		n.mark.NoteRivals(n.saved.predecessor.Path, was, n.logger)
 	}
 	return nil
+}
+
+// starts returns none if the file is missing or damaged, which shows nothing.
+func (f *folder) starts() marks.Starts {
+	data, _ := os.ReadFile(f.path(startsFile))
+	return marks.ParseStarts(data)
+}
+
+// noteStart lets the node start even if its folder can't save that, as on a full disk.
+func (n *Node) noteStart(starts marks.Starts) {
+	if err := n.folder.replaceFile(startsFile, starts.Bytes()); err != nil {
+		n.logger.Warn("cannot save this start in the folder", "error", err)
+		starts = nil
+	}
+	n.mark.NoteStart(starts, n.logger)
 }
 
 // leaveOriginal keeps a copy that is given other controllers from making its original count as old.

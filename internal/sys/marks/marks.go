@@ -70,6 +70,9 @@ func (p Places) Open(path host.Path, id uint64, logger *slog.Logger) (_ *Mark, e
 			return nil, errors.Join(err, m.memory.close(), m.disk.close())
 		}
 	}
+	if m.Found > p.read(fileName(path, id)) { // it is about to count a run at another path
+		m.NoteStart(nil, logger)
+	}
 	m.Store(m.Found)
 	var ctx context.Context
 	ctx, m.stop = context.WithCancel(context.Background())

@@ -58,6 +58,41 @@ func TestMarkIsKeptForOneLogAtOnePath(t *testing.T) {
 	}
 }
 
+func TestFolderMustHaveBeenThroughTheLastRunAtItsPath(t *testing.T) {
+	places := Places{Memory: t.TempDir(), Disk: t.TempDir()}
+	run := func(starts Starts, from, to uint64) Starts {
+		m := open(t, places, here, 1)
+		starts = ParseStarts(starts.With(from).Bytes())
+		m.NoteStart(starts, slog.New(slog.DiscardHandler))
+		m.Store(to)
+		check(t, m.Close())
+		return starts
+	}
+	first := run(nil, 0, 5)
+	last := run(first, 5, 10)
+	crashing := last
+	for range mostStarts {
+		crashing = crashing.With(10)
+	}
+	for name, c := range map[string]struct {
+		starts      Starts
+		hasBranched bool
+	}{
+		"the same folder":                      {last, false},
+		"it has since run on another machine":  {last.With(10), false},
+		"it has forgotten that run":            {crashing, false},
+		"its file is damaged":                  {ParseStarts(first.Bytes()[1:]), false},
+		"a copy from before the run":           {first.With(5), true},
+		"a copy that was taken during the run": {last.With(9), true},
+	} {
+		for _, known := range []Places{places, {Memory: t.TempDir(), Disk: places.Disk}} {
+			if known.HasBranched(here, 1, c.starts) != c.hasBranched {
+				t.Errorf("%s: HasBranched is %t", name, !c.hasBranched)
+			}
+		}
+	}
+}
+
 func TestPlaceThatOthersCouldChangeIsLeftOut(t *testing.T) {
 	for name, spoil := range map[string]func(dir string) error{
 		"writable": func(dir string) error { return os.Chmod(dir, 0o777) },

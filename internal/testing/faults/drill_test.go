@@ -133,6 +133,49 @@ func TestFoldersLeftWithFormerControllersAreOld(t *testing.T) {
 	moved.expect(`"new"`, "GET", board)
 }
 
+// The drill's logs are the longer, so their lengths show nothing.
+func TestFoldersOfADrillDoNotPassForTheClusters(t *testing.T) {
+	t.Parallel()
+	live := startRig(t, testcluster.Options{Partitions: 1})
+	drill := &rig{t: t, Cluster: testcluster.New(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_CLUSTER_SECRET=only-for-this-drill"}})}
+	live.client = live.newClient()
+	live.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
+	live.KillAll()
+	originals, copies := slices.Concat(live.Controllers, live.Nodes), slices.Concat(drill.Controllers, drill.Nodes)
+	for i, p := range originals {
+		live.must(os.CopyFS(p.Dir+".drill", os.DirFS(p.Dir)))
+		copies[i].Args = append(copies[i].Args, "--dir", p.Dir+".drill")
+	}
+	live.StartAll()
+	live.awaitWhole()
+	live.expect("+OK", "SET", board, "live")
+	live.KillAll()
+
+	for range 3 { // so that its controllers' logs grow too
+		drill.StartAll()
+		drill.awaitWhole()
+		drill.client = drill.newClient()
+		for range 20 {
+			drill.expect("+OK", "SET", board, strings.Repeat("drill", 1000))
+		}
+		drill.KillAll()
+	}
+	for _, p := range originals {
+		live.must(errors.Join(os.RemoveAll(p.Dir), os.Rename(p.Dir+".drill", p.Dir)))
+	}
+	live.StartAll()
+	for _, node := range live.Nodes {
+		testcluster.Eventually(t, func() error {
+			if strings.Count(node.Log(), "msg=serving") < 3 {
+				return errors.New("the node has yet to be admitted")
+			}
+			return nil
+		})
+	}
+	live.awaitRecoveryAdvice()
+	live.expectNoService(live.Nodes[0], "GET", board)
+}
+
 // A drill is recovered by force, and deleted. The live controllers then move to its paths, while a primary is dead.
 func TestOpenBugRecoveryOfADrillHoldsAClusterThatTakesItsPath(t *testing.T) {
 	t.Parallel()
