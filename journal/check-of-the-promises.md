@@ -244,5 +244,15 @@ Seven runs of the black-box checker, from 1c1e5c19 to 0bcfc35e, had 4,257,599 op
 | Pipelines of plain pops, in commands, scripts and blocks, whose workers wait | 727,467 jobs | None came twice. 42 were lost, all in runs that killed the worker's own node or gateway ([Q2](bugs/Q2.md)). The two runs without kills lost none |
 | Matches on one board, beside reads of scores and profiles | 19,117 | Exact, and no read was stale |
 
-One run failed, since [a waiter was passed](bugs/M12.md) at its own gateway. Workers that do not pipeline, most of which hang up on purpose, lost 41 jobs, which were not traced. 39 of them were in the one run with the checker's proxy for the Go client, as above.
+One run failed, since [a waiter was passed](bugs/M12.md) at its own gateway. Workers that do not pipeline, most of which hang up on purpose, lost 41 jobs, 39 of them in the one run with the checker's proxy for the Go client.
+The seeds of that run and of one other were played again with only those workers, which now closed one side and noted what still came. In 153 faults they lost 54 jobs:
+
+| lost | how |
+| --- | --- |
+| 52 | The Go client returned the job, and the proxy wrote it to a worker that had left. The proxy never ends a call's context for that, so Tallow has no part in it |
+| 1 | Its worker's node was killed during the pop |
+| 1 | Its worker's gateway was killed during a pop. Two Go calls at about the same place in the queue also ended in `ErrUnknown`, each with an ID to ask by |
+
+No worker that hung up on a node or gateway lost a job. The last two were matched by time, and are losses that the guarantees list.
+
 Three more bugs were found by reading: [a retried pop](bugs/retried-pop-found-nothing.md), [impatient parts](bugs/impatient-parts.md) and [a late `FLUSHALL`](bugs/late-cancel.md).

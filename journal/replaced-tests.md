@@ -87,7 +87,9 @@ It now writes further rounds while it waits, and demands the same share of all t
 | `testReconnect` in the benchmark | **Weaker, and now restored.** It no longer checked that a replaced client is closed |
 | `testEventLoops` | As strict. It has moved to `TestBothTallowTargets`, and still asserts that a fast run has loops and that a slow one drops them |
 | The two tests of the benchmark's resends | As strict. Overload is now retried by `fleet`, where `TestOverloadGetsFewAttempts` has the refusal behind a doubt |
-| `sys/diskqueue` | **Weaker, and now restored.** Nothing showed that a direct write ever goes without a separate sync. `TestDirectWriteInPlaceNeedsNoSeparateSync` does. No test of that package sees whether such a write asks for `RWF_DSYNC` |
+| `sys/diskqueue` | **Weaker, and now restored.** Nothing showed that a direct write ever goes without a separate sync. `TestDirectWriteInPlaceNeedsNoSeparateSync` does. `TestEveryWriteAsksForASync` sees that it has `RWF_DSYNC` |
 | `TestCopies` | As strict. The deadline only catches a hang, and still does |
 | `TestASurgeWithoutIDsIsPushedBackAndNotRefused` | Its timeout of 4 s is stricter than the default, since a refusal is wrong for longer. But it sends only one command to one slot, and so missed [a bug](bugs/impatient-parts.md) |
-| `TestThirdReplicaHasEveryWriteWhenBothOthersAreRolledBack` | New, and replaces nothing. It runs only on request, so CI checks R19 in the protocol alone, and not that a node's frames reach its sockets before its replies |
+| `TestThirdReplicaHasEveryWriteWhenBothOthersAreRolledBack` | New, and replaces nothing. It runs only on request. `TestATurnsFramesLeaveBeforeItsReplies` always checks that a node's frames reach its sockets first |
+| The count of each command's work, in several processes | As strict. Every process numbers the same forms in the same order, and each number has one shard |
+| Five scenarios in which two machines of five go on | They now need an operator's word, as [R18](bugs/L7-controllers.md#second-reader) does. What they then assert is the same |

@@ -32,7 +32,7 @@ before the copy of the mark is written back (30 s by Linux's default), or a cont
 The controllers still notice if they had heard of the write: nodes report their marks every 250 ms, and the leader records them every 500 ms.
 
 A mark is only a length. If all the folders, the controllers' too, are copied, run as a cluster of their own, and then put in the originals' place, their logs may be the longer, and that history is served.
-Telling it from a volume that has been to another machine and back needs a list of past runs in each folder, and a sync at each start. That was not built.
+Telling it from a volume that has been to another machine and back needs a list of past runs in each folder, and a sync at each start. That was [built later](L5.md#second-reader).
 
 | way out | why not |
 | --- | --- |

@@ -71,4 +71,11 @@ Having the moved controllers call their former addresses was rejected. It works 
 
 **One row of the guarantees had no proof:** all folders are replaced by copies that have since run as another cluster. The machine's marks are still there, so this need not look like a restart.
 It passes only because a mark is a length, and the copy's log has grown as long. A random number drawn at each start, and kept in both log and mark, would show that the copy has branched off.
-**That is open again,** with no test. It stays a limit only if the marks are lost or rolled back too.
+It stays a limit only if the marks are lost or rolled back too.
+
+**Fix** (`marks/starts.go`). A node's folder lists its starts, each with a random number and the log's length at the time, and the last number is noted beside the mark. The folder counts as old if it lacks that start, or has a later one that began below the mark.
+The second half is for a copy that was taken during the run. A folder that went to another machine and came back passes both. Controllers have no such list, since no partition serves once its nodes have noticed.
+
+**Cost.** Three syncs at each start. A fresh copy in a former drill's place has the very steps of this bug, so it counts as old too.
+
+**Tests.** `TestFoldersOfADrillDoNotPassForTheClusters` and `TestFolderMustHaveBeenThroughTheLastRunAtItsPath`.

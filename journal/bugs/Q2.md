@@ -29,6 +29,7 @@ The proofs say nothing of how many jobs are in the window. That is the rate of p
 
 **Still open** (`TestOpenBugSilentGatewayLosesItsJobIfItsPrimaryDiesAndABackupRestarts`). If the owner and the primary fail, and a backup restarts or is moved, the survivors may not know what the backups had heard, and run the whole stack.
 That is no limit. Backups could sync what they hear, at a second sync in each pop's wait, or keep it where a killed process would find it.
+Neither is built. By reasoning, the first would pass 16 pops of a key for each sync, where a commit now passes 64. The second does nothing for a power cut, and a stale copy of it would deliver a job twice, which no simulator would catch.
 
 **Cost.** See that page. The third fix adds a round trip to each pop through a gateway, and changes two messages that only feature level 5 sends. Its tester's frozen gateway and failing primary lost 23 of 96 jobs before, and none of 384 after. At a round trip of 20 ms, a hot key passed about 25% fewer pops.
 These are pops in 3 s from one list through the gateway, in three alternating runs on a busy machine. Every job was accounted for.

@@ -9,7 +9,19 @@
 
 **Test.** `TestOverloadRefusesNoPlainCommandThatSpansSlots`.
 
-## Still open
+## The gateway's line of blocks
 
-By reading, the gateway's own line of blocks (`driver/throttle.go`) refuses one that has waited a quarter of the driver's timeout. That is 1 s, where a plain write may wait for 1.5.
-Starting it later would leave it little time to commit, so the change needs a measurement under a backlog.
+That line (`driver/throttle.go`) refused a plain block that had waited a second, although the line moved. Now the block's timeouts count from when another was last served ahead of it, as the contract says of any queue.
+
+8,000 connections each sent one plain block of three slots after another, for 8 s. Each pair of rows ran alternately, on a busy machine.
+
+| | served | refused |
+| --- | --- | --- |
+| Before | 16,212, 20,115, 9,232 | 46,809, 43,543, 53,100 |
+| Only without the line's own deadline | 12,375, **1,416**, 10,997 | 32,909, 40,004, 32,372 |
+| Before | 32,962, 24,128, 39,340 | 33,884, 40,982, 30,012 |
+| With the line's progress counted | 24,392, 38,257, 29,225 | 0, 0, 0 |
+
+The first attempt could collapse, since each block then started just before its connection's timeout.
+
+**Test.** `TestPlainBlockTimesOutOnlyOnceTheLineStandsStill`.

@@ -27,12 +27,20 @@ And a large write may need over 0.9 s to cross a slow link, and would be refused
 
 **A block across slots** had no such time, so its decision could be read late. Its Decide now carries one, and is cancelled like a plain write, so it is not sent again after a failover either. `TestDecisionThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed` stalls the link before it.
 
+## Blocking moves
+
+With the link stalled, a `BLMOVE` or `XREADGROUP` ran seconds after its client had left. One time does not cure that, since a round that was parked in time can be fed while its cancel is stuck.
+
+**Fix.** While a link has such rounds, the gateway renews its time every 150 ms, and the latest holds for those that are parked too. Each renewal follows the cancels before it. A round that is fed too late is refused, and returns if its client has stayed.
+A verdict, as for pops, would close the last 0.9 s too. It would also add a second commit to the command that the manual offers as the fast safe pop.
+
+**Cost.** Seven messages a second on such a link. If the gateway or link stalls for over 0.75 s, its waiter can be passed by another gateway's.
+
+**Test.** `TestBlockingMoveOnAStalledLinkRunsOnlyIfItsClientHasStayed`.
+
 ## Still open
 
 A convoy's Decide has the time of the block that began its line. So it may start up to 0.9 s after it was sent, for a rider that is older.
-
-A blocking move carries no such time. With the link stalled, a `BLMOVE` ran seconds after its client had left, and by reading so would an `XREADGROUP` that blocks. Nothing is lost, since the element is in the destination or pending.
-A time would not cure it: a round that was parked in time can be fed while its cancel is stuck. Only a verdict, as for pops, could.
 
 Three narrower races remain between a write and its cancel:
 

@@ -21,7 +21,9 @@ func writeThrough(w *Write) (taken bool, err error) {
 }
 
 // writeAt is replaced by tests.
-var writeAt = raw.WriteAt
+var writeAt = func(file uintptr, data []byte, offset int64, flags int) (int, error) {
+	return raw.WriteAt(file, data, offset, flags)
+}
 
 var refusals = []error{unix.EAGAIN, unix.EOPNOTSUPP, unix.ENOSYS, unix.EINTR}
 
