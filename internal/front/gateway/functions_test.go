@@ -126,6 +126,34 @@ func TestRetryOfAFunctionOutlastsItsLibrary(t *testing.T) {
 	u.script("FCALL version 0 => :7")
 }
 
+// The replies are those of Valkey nodes, which each have their own libraries.
+func TestChangeOfALibraryMayBeSentToEveryNode(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	var nodes []*user
+	for _, node := range cluster.Nodes {
+		nodes = append(nodes, connect(t, node.Addr))
+	}
+	expect := func(at []*user, want string, args ...string) {
+		t.Helper()
+		for i, node := range at {
+			if got := node.ask(append([]string{"FUNCTION"}, args...)...); got != want {
+				t.Fatalf("%s at node %d: got %q, want %q", args[0], i, got, want)
+			}
+		}
+	}
+	const code = "#!lua name=lib\nredis.register_function('f', function() end)"
+	const ok, loaded, exists, missing = "+OK\r\n", "$3\r\nlib\r\n", "-ERR Library 'lib' already exists\r\n", "-ERR Library not found\r\n"
+	expect(nodes, missing, "DELETE", "lib")
+	expect(nodes, loaded, "LOAD", code)
+	expect(nodes, exists, "LOAD", code)
+	dump := nodes[0].last("FUNCTION DUMP").Text()
+	expect(nodes, ok, "DELETE", "lib")
+	expect(nodes, missing, "DELETE", "lib")
+	expect(nodes[:2], ok, "RESTORE", dump)
+	expect(nodes, exists, "LOAD", code+" -- other code")
+}
+
 func TestLibrariesOutlastRestartsAndConcurrentLoads(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})

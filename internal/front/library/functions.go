@@ -56,19 +56,19 @@ func (l *Library) loadLibrary(ctx context.Context, args [][]byte) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	return resp.AppendBulk(nil, library.Name), l.editCatalog(ctx, func(old script.Catalog) (script.Catalog, error) {
-		return old.With(script.Catalog{library}, len(options) > 0)
-	})
+	return resp.AppendBulk(nil, library.Name), l.addLibraries(ctx, script.Catalog{library}, len(options) > 0)
 }
 
 func unquoted(word []byte) string { return strings.Trim(command.Quote(word), "'") }
 
 func (l *Library) deleteLibrary(ctx context.Context, args [][]byte) ([]byte, error) {
-	return resp.AppendOK(nil), l.editCatalog(ctx, func(old script.Catalog) (script.Catalog, error) {
-		if others := old.Without(string(args[0])); len(others) < len(old) {
-			return others, nil
+	name := string(args[0])
+	isGone := func(old script.Catalog) bool { return len(old.Without(name)) == len(old) }
+	return resp.AppendOK(nil), l.editOnce(ctx, "delete "+name, isGone, func(old script.Catalog) (script.Catalog, error) {
+		if isGone(old) {
+			return nil, command.Error("ERR Library not found")
 		}
-		return nil, command.Error("ERR Library not found")
+		return old.Without(name), nil
 	})
 }
 
@@ -116,12 +116,10 @@ func (l *Library) restoreLibraries(ctx context.Context, args [][]byte) ([]byte, 
 			return nil, err
 		}
 	}
-	return resp.AppendOK(nil), l.editCatalog(ctx, func(old script.Catalog) (script.Catalog, error) {
-		if policy == "flush" {
-			return added, nil
-		}
-		return old.With(added, policy == "replace")
-	})
+	if policy == "flush" {
+		return resp.AppendOK(nil), l.editCatalog(ctx, func(script.Catalog) (script.Catalog, error) { return added, nil })
+	}
+	return resp.AppendOK(nil), l.addLibraries(ctx, added, policy == "replace")
 }
 
 func (a answerer) listLibraries(ctx context.Context, args [][]byte) ([]byte, error) {

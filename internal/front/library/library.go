@@ -46,6 +46,7 @@ type Library struct {
 
 	catalogReader catalogReader
 	draws         draws
+	echoes        echoes
 	flushCount    flushCount
 	flushes       atomic.Int32 // under way
 	// clearings counts those of the cache.
@@ -55,15 +56,18 @@ type Library struct {
 
 func (l *Library) atGateway() bool { return l.Announce == nil }
 
-// Hear takes a packed script that has been loaded, a draw, or nothing after a flush.
+// Hear takes a packed script that has been loaded, a draw, a change of libraries, or nothing after a flush.
 func (l *Library) Hear(ctx context.Context, news []byte) {
-	if len(news) == 0 {
+	switch {
+	case len(news) == 0:
 		l.clearCache()
 		l.flushCount.tellGateways(ctx)
-	} else if news[0] == drawMark {
+	case news[0] == drawMark:
 		in := wire.NewReader(news[1:])
 		l.draws.add(draw{in.Uint(), in.Uint()})
-	} else {
+	case news[0] == echoMark:
+		l.echoes.expect(string(news[1:]))
+	default:
 		l.hearOfLoad(ctx, news)
 	}
 }
