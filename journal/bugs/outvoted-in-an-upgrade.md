@@ -7,6 +7,11 @@ That partition had provisional pops and scripts that stop the log. The old node 
 
 **Not reproduced.** About 280 such refills under the test's loads, with audits two to four times a second, found no difference. Some had moves to the old node and back, and some had large writes beside them. Nor did 17 refills within this release, or thousands of audits with either release as the primary.
 
-**Where to look.** The digest covers more than keys: the disk grant, and each open pop's `Work`. A difference in those would be gone soon after. Having each replica keep the snapshot of a disputed audit would tell which part differs.
+**Where to look.** The digest covers more than keys: the disk grant, and each open pop's `Work`. A difference in those would be gone soon after.
 
 The test's own steps were then looped 39 times on two cores each, with fresh data before each of 156 refills and a move to the refilled node after it. No audit differed. A reading of the engine's changes since 0.4.0 found no cause either.
+
+The logs of one mixed cluster under those loads, 39,344 entries in six partitions, were then replayed by both engines, and compared by digest. In five partitions that was after each entry, and each run or bundle cut at random, as primary and as backup, with a snapshot of this release installed about every 16 entries.
+The sixth got only 0.4.0's runs, and far fewer snapshots. No digest differed. So the cause is unlikely to be in what an entry does, or in what a snapshot carries. A race with work in the background is not ruled out.
+
+A disputed audit now logs which parts differ (`snapshot/parts.go`). A node of 0.4.0 sends no parts, so that will name the part only if the fault shows within this release.
