@@ -145,3 +145,5 @@ Tallow's own work at the primary is not the limit: it was half idle at every rat
 
 **The question.** Pulls now overlap, and updates no longer wait for reads. Do the same 24 edges carry the whole event, do reads grow in step with 2, 4 and 8 edges, and do the controllers add edges by themselves?
 One machine can't run 24 copies of 40 million members, and its imitation of a small machine's network hid both faults of the first try.
+
+**The next question.** That run found the primary's core full. Is that the code, or four cores shared with a tunnel? One of the board's machines gets eight. The runs with 2, 4 and 8 edges are repeated, since we lost their files.
