@@ -42,6 +42,21 @@ The driver follows any long reply under its own ID with `DROPREPLY`, which count
 
 Falling back is itself a load, so two other ways to it were closed. An overload now slows the stream and does not end it. And a read is no longer relayed after 750 ms if the primary is slow but answers pulls.
 
+With those mended, marks held on the cluster and nothing was relayed. The primary's core was then the limit: 345,000 of 400,000 a second were served, and at 200,000 an update took 38 ms, or 225 at p99. Before, on other hosts, those were 255,000, 25 and 125.
+
+## On one machine
+
+`compare.sh --delay 1ms --delay-ports all`, with two edges, 100 game servers and 12,000 requests a second. The machine was very busy, and each row is one run, so only the stage means much.
+
+| an update's wait behind its connection, ms | typical | slowest 1% |
+| --- | --- | --- |
+| Before | 14 | 67 |
+| Several pulls under way | 10 | 65 |
+| Marks too | 0.15 | 0.12 |
+
+On a quiet machine, six edges at 50,000 a second were **slower** with marks, in three runs of three: a median of 780 to 1,200 ms against 90 to 133. At 100,000 both collapsed, and served 33,000 to 52,000 against 12,000 to 25,000.
+We infer that the one process that delays packets was full. It took 24 µs for each on the busy machine, and that rate needs about 85,000 a second. But waiting also gathered a connection's replies into fewer packets, so marks may do worse wherever packets are what is short.
+
 ## A dead edge, and then a dead primary
 
 At 18,000 requests a second through three edges on one busy machine, neither kill caused an error or showed in any second's p99, and the longest gap in updates was 47 ms. The 17 s on a cluster were not reproduced.
