@@ -254,5 +254,6 @@ The seeds of that run and of one other were played again with only those workers
 | 1 | Its worker's gateway was killed during a pop. Two Go calls at about the same place in the queue also ended in `ErrUnknown`, each with an ID to ask by |
 
 No worker that hung up on a node or gateway lost a job. The last two were matched by time, and are losses that the guarantees list.
+A third run, on five copies, lost eight more. Seven went with a kill of all nodes, and one showed [a new bug](bugs/Q2.md#a-node-whose-copy-is-replaced).
 
 Three more bugs were found by reading: [a retried pop](bugs/retried-pop-found-nothing.md), [impatient parts](bugs/impatient-parts.md) and [a late `FLUSHALL`](bugs/late-cancel.md).

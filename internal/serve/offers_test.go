@@ -9,6 +9,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/repl/replica"
 	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
@@ -278,6 +279,23 @@ func TestOpenBugSilentGatewayLosesItsJobIfItsPrimaryDiesAndABackupRestarts(t *te
 	p.expectEnded(t)
 	p.succeed(false)
 	knownbug.Expect(t, "Q2", p.lossOfAJob("no replica was told of a release"))
+}
+
+// The backup has heard of the release, but its answer is lost. Only the log would tell the old primary that the pop has run.
+func TestOpenBugCutOffNodeLosesItsJobIfItsCopyIsReplaced(t *testing.T) {
+	p := newSuccessor()
+	p.missesReleases = true
+	p.backup.HearReleases(false)
+	take := p.take()
+	p.expectEnded(t)
+	p.r.Interrupt(replica.CopyLost)
+	p.backup.HearReleases(true)
+	p.succeed(true)
+	var symptom error
+	if take.Outcome == call.Unknown {
+		symptom = p.lossOfAJob("its client has had UNKNOWN")
+	}
+	knownbug.Expect(t, "Q2", symptom)
 }
 
 func TestSetsOfTakesHaveExceptionsOnlyFromLevel6(t *testing.T) {

@@ -45,6 +45,13 @@ With it, a black-box checker lost 5 jobs in 115 mixed faults on three and five c
 **Tests.** `TestEachJobIsReceivedOrRemains`, `TestFrozenGatewayKeepsNoJob`, `TestJobRemainsIfItsOwnerIsKilledBeforeTheCommit`, `TestJobRemainsIfItsGatewayIsSilentAndItsPrimaryDies`, `replica/offers_test.go`.
 The simulator sends no provisional takes, so it says nothing of these fixes.
 
+## A node whose copy is replaced
+
+**Open** (`TestOpenBugCutOffNodeLosesItsJobIfItsCopyIsReplaced`). A checker lost one job this way, in 51 faults on five copies with a `--repair-after` of 3 s. The cause is inferred from the times and the code.
+A primary told its backups of its own client's pop, and was cut off before their answers came. Its successor ran the pop. The old primary would have learned that from the log, and delivered the reply. But its replica had been moved meanwhile, so it answered `UNKNOWN`.
+
+A gateway asks again under its request ID, and a node's own pop has none. The cure would be to remember under the pop's name that it has run, and to have the node ask the new primary.
+
 ## Second reader
 
 **The first proof holds, for one element of a key.** A server that releases one reply at a time loses no more. The other seven are the price of releasing a stack together, so "no server can save" them was too wide.
