@@ -76,9 +76,9 @@ func (r reaper) reap(p *values.Partition, names [][]byte) {
 		return
 	}
 	request := &call.Request{Partition: p.ID(), Write: true, Payload: command.Reap.OwnPayload(names...)}
+	isLong := len(names) >= 64 || len(request.Payload) >= 64<<10 // so that more are likely to be due
 	request.Owner = ownRequest(func() {
-		const manyKeys = 64 // so that more are likely to be due
-		if delete(r.busy, p.ID()); len(names) >= manyKeys && succeeded(request) {
+		if delete(r.busy, p.ID()); isLong && succeeded(request) {
 			r.Post(func() { r.search(p) })
 		}
 	})

@@ -59,10 +59,10 @@ type outboxCursor struct {
 // A load is one outbox's part in a round.
 type load struct {
 	values.OutboxView
-	source feed.Source
-	events *clustermap.Events
-	cursor *outboxCursor
-	end    uint64
+	partition clustermap.PartitionID
+	events    *clustermap.Events
+	cursor    *outboxCursor
+	end       uint64
 }
 
 type shardOfFeed struct {
@@ -136,8 +136,7 @@ func (p *pump) collect() (loads []*load, more bool) {
 		p.trim(partition, c)
 		pending := int(partition.Feeds().Tail - c.delivered)
 		if more = more || pending > max(left, 0); pending > 0 && left > 0 {
-			source := feed.Source{Partition: partition.ID(), Generation: c.epoch.Generation()}
-			loads = append(loads, &load{OutboxView: partition.ViewOutbox(c.delivered, left), source: source, events: partition.Events(), cursor: c})
+			loads = append(loads, &load{OutboxView: partition.ViewOutbox(c.delivered, left), partition: partition.ID(), events: partition.Events(), cursor: c})
 			left -= pending
 		}
 	}
@@ -181,16 +180,17 @@ func sortChanges(loads []*load) (deliveries map[shardOfFeed]*delivery, oldest in
 			if l.end = change.End; oldest == 0 || 0 < change.Time && change.Time < oldest {
 				oldest = change.Time
 			}
+			source := feed.Source{Partition: l.partition, Era: l.State.EraAt(change.End)}
 			op, key := feed.Peek(change.Record)
 			for ids := wire.NewReader(change.Feeds); ids.Len() > 0; {
 				switch f := l.events.Feed(ids.Uint()); {
 				case f == nil:
 				case op == feed.Gap:
 					for shard := range f.Shards {
-						add(f, shard, l.source, change)
+						add(f, shard, source, change)
 					}
 				default:
-					add(f, feed.ShardOf(f, key), l.source, change)
+					add(f, feed.ShardOf(f, key), source, change)
 				}
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/feed"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -274,7 +275,7 @@ func between(cmd *command.Command, keys ...[]byte) *command.Command {
 
 // scratchKey returns a key in the slot of another, which only this transaction uses.
 func (a *attempt) scratchKey(beside []byte, number int) []byte {
-	return fmt.Appendf(nil, "{%d}%s:%d", slotTags()[clustermap.SlotOf(beside)], a.scratchName, number)
+	return fmt.Appendf(nil, "%s{%d}%s:%d", feed.ScratchPrefix, slotTags()[clustermap.SlotOf(beside)], a.scratchName, number)
 }
 
 // slotTags has for each slot a number whose digits hash to it.

@@ -39,11 +39,21 @@ type State struct {
 type Feeds struct {
 	// Head and Tail are the offsets at which its outbox starts and ends.
 	Head, Tail uint64
-	Inboxes    []byte // replaced as Metadata is
+	// Era is that of the changes behind FormerEnd, and FormerEra that of the others. Package feed has the rules.
+	Era, FormerEra, FormerEnd uint64
+	Inboxes                   []byte // replaced as Metadata is
 }
 
 // IsZero reports whether the partition has never had a part.
-func (f *Feeds) IsZero() bool { return f.Tail == 0 && len(f.Inboxes) == 0 }
+func (f *Feeds) IsZero() bool { return f.Tail == 0 && f.Era == 0 && len(f.Inboxes) == 0 }
+
+// EraAt returns that of the change that ends at an offset.
+func (f *Feeds) EraAt(end uint64) uint64 {
+	if end <= f.FormerEnd {
+		return f.FormerEra
+	}
+	return f.Era
+}
 
 func emptyState(a Area) State { return State{Area: a, Home: a} }
 
@@ -87,8 +97,8 @@ func (e *catalogEntry) appendRecord(dst []byte) []byte {
 	if len(blocks)+len(s.Scripts) > 0 || !s.Feeds.IsZero() {
 		dst = wire.AppendBytes(wire.AppendBytes(dst, blocks), s.Scripts)
 	}
-	if !s.Feeds.IsZero() {
-		dst = wire.AppendBytes(wire.AppendUint(dst, s.Feeds.Head, s.Feeds.Tail), s.Feeds.Inboxes)
+	if f := &s.Feeds; !f.IsZero() {
+		dst = wire.AppendBytes(wire.AppendUint(dst, f.Head, f.Tail, f.Era, f.FormerEra, f.FormerEnd), f.Inboxes)
 	}
 	return dst
 }
@@ -115,7 +125,7 @@ func (e *catalogEntry) parse(record []byte) error {
 		s.Scripts = bytes.Clone(r.Bytes())
 	}
 	if r.Len() > 0 && err == nil {
-		s.Feeds = Feeds{r.Uint(), r.Uint(), bytes.Clone(r.Bytes())}
+		s.Feeds = Feeds{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), bytes.Clone(r.Bytes())}
 	}
 	return errors.Join(err, r.Err())
 }

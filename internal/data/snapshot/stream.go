@@ -75,7 +75,7 @@ func (w *Writer) Begin(partition values.PartitionInfo) error {
 		w.putString(partition.Scripts)
 	}
 	if feeds := &partition.Feeds; !feeds.IsZero() {
-		w.putUints(itemFeeds, feeds.Head, feeds.Tail)
+		w.putUints(itemFeeds, feeds.Head, feeds.Tail, feeds.Era, feeds.FormerEra, feeds.FormerEnd)
 		w.putString(feeds.Inboxes)
 	}
 	return w.frames.sendFullFrames()
@@ -140,7 +140,8 @@ func Read(source io.Reader, visitor values.Visitor) error {
 		partition.Scripts, item = r.readString(nil), r.Uint()
 	}
 	if item == itemFeeds {
-		partition.Feeds, item = records.Feeds{Head: r.Uint(), Tail: r.Uint(), Inboxes: r.readString(nil)}, r.Uint()
+		partition.Feeds = records.Feeds{Head: r.Uint(), Tail: r.Uint(), Era: r.Uint(), FormerEra: r.Uint(), FormerEnd: r.Uint(), Inboxes: r.readString(nil)}
+		item = r.Uint()
 	}
 	if r.err == nil {
 		r.stopOn(visitor.Begin(partition))

@@ -67,12 +67,14 @@ func (tx *Tx) TrimOutbox(offset uint64) {
 // EmptyOutbox forgets all of it.
 func (tx *Tx) EmptyOutbox() { tx.TrimOutbox(tx.records.Feeds.Tail) }
 
-// LeapOutbox empties it, and puts its offsets above any that lost entries have reached (F3). No partition adds a megabyte each millisecond.
-func (tx *Tx) LeapOutbox() {
-	tx.EmptyOutbox()
+// StartEra puts later changes above any that lost entries have made (F3). It keeps those of the last era, but of none before.
+// It takes the time too, since a generation can be used again once the controllers have been rolled back.
+func (tx *Tx) StartEra() {
+	const timeBits = 44
 	state := &tx.records.Feeds
-	state.Tail = max(state.Tail, uint64(tx.Time())<<20)
-	state.Head = state.Tail
+	tx.TrimOutbox(state.FormerEnd)
+	state.FormerEra, state.FormerEnd = state.Era, state.Tail
+	state.Era = max(state.Era+1, uint64(tx.Generation())<<timeBits|uint64(tx.Time()))
 }
 
 // An OutboxView is a part of an outbox at one instant.
@@ -80,15 +82,16 @@ type OutboxView struct {
 	store   *Store
 	records *records.RangeSnapshot
 	// From is the offset at which it starts.
-	From uint64
-	most int
+	From  uint64
+	State records.Feeds
+	most  int
 }
 
 // ViewOutbox captures about so many bytes from an offset, or from the head if that is later. The caller must Read the result.
 func (p *Partition) ViewOutbox(from uint64, most int) OutboxView {
 	state := p.State()
 	from = max(from, state.Feeds.Head)
-	return OutboxView{p.store, p.Capture(state.Home.Outbox(from, from+uint64(max(most, longestOutboxRecord)))), from, most}
+	return OutboxView{p.store, p.Capture(state.Home.Outbox(from, from+uint64(max(most, longestOutboxRecord)))), from, state.Feeds, most}
 }
 
 // Read returns whole strings, each behind its length, and closes the view. Call it off the core.

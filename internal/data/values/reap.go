@@ -84,8 +84,8 @@ func (s *Snapshot) walkUnreaped(scan records.ScanFunc, name []byte, h *header, p
 }
 
 const (
-	// reapKeys is the most that one search finds.
-	reapKeys = 512
+	// One search finds about so many keys, and bytes of their names, at most. A reap of more might pass a call's limits for ever.
+	reapKeys, reapBytes = 512, 256 * kibibyte
 	// A search looks so far ahead, for the time of the next.
 	reapLookAheadMillis = 1000
 )
@@ -134,14 +134,15 @@ func (p *Partition) SearchOverdue(now int64, done func(names [][]byte)) (search 
 func readOverdue(list *records.RangeSnapshot, events *clustermap.Events, now int64) (names [][]byte, first int64) {
 	defer list.Close()
 	first = now + reapLookAheadMillis
+	size := 0
 	list.Read(func(key, _ []byte) bool {
 		moment, name := records.ParseExpiryKey(key)
 		if mayAwaitReaping(events, name, never) {
 			if first = min(first, moment); moment <= now {
-				names = append(names, slices.Clone(name))
+				names, size = append(names, slices.Clone(name)), size+len(name)
 			}
 		}
-		return len(names) < reapKeys && (moment <= now || moment < first)
+		return len(names) < reapKeys && size < reapBytes && (moment <= now || moment < first)
 	})
 	return names, first
 }

@@ -191,7 +191,7 @@ func (x *execution) takeUpEvents() {
 		x.tx.EmptyOutbox()
 	}
 	if next.Revision != 0 && x.tx.Generation() > x.partition.Applied().Epoch.Generation() {
-		x.tx.LeapOutbox()
+		x.tx.StartEra()
 		x.addGap(next, feed.Recovered)
 	}
 }

@@ -38,7 +38,7 @@ func (n *node) outbox() (batch feed.Batch, end uint64) {
 			return batch, end
 		}
 		for change := range feed.Changes(view.From, part) {
-			batch.Add(feed.Source{Partition: testPartition, Generation: n.epoch.Generation()}, change)
+			batch.Add(feed.Source{Partition: testPartition, Era: view.State.EraAt(change.End)}, change)
 			end = change.End
 		}
 	}
@@ -278,6 +278,31 @@ func TestStreamTakesEachChangeOnceOrShowsAGap(t *testing.T) {
 	deliver(`3 gap ["reset"] null`, `4 incrby ["k","5"] 6`, `5 gap ["flushall"] null`, `6 gap ["reset"] null`)
 }
 
+func TestPromotionNeitherLosesNorRepeatsWhatAnOutboxHolds(t *testing.T) {
+	t.Parallel()
+	source, home := newNode(t, engine.Options{}), newNode(t, engine.Options{})
+	source.setEvents(feedOf("k"))
+	home.setEvents(feedOf("k"))
+	source.do("INCR k")
+	batch, _ := source.outbox()
+	home.put(batch)
+	source.do("INCR k")
+	source.epoch = source.epoch.NextGeneration()
+	source.setEvents(feedOf("k"))
+	source.do("INCR k")
+	filled := newNode(t, engine.Options{})
+	filled.installFrom(source)
+	filled.log = slices.Clone(source.log)
+	filled.reopen()
+	for _, sender := range []*node{filled, source} {
+		batch, _ = sender.outbox()
+		home.put(batch)
+		if got := home.streamed("-"); !slices.Equal(got, []string{`1 incr ["k"] 1`, `2 incr ["k"] 2`, `3 gap ["recovery"] null`, `4 incr ["k"] 3`}) {
+			t.Fatalf("the stream has %q", got)
+		}
+	}
+}
+
 func TestOutboxAndStreamAreBounded(t *testing.T) {
 	t.Parallel()
 	n, value := newNode(t, engine.Options{}), strings.Repeat("v", 100_000)
@@ -302,6 +327,54 @@ func TestOutboxAndStreamAreBounded(t *testing.T) {
 	}
 	if first := n.do("XREADGROUP GROUP slow c COUNT 1 STREAMS " + feedStream + " >").String(); !strings.Contains(first, "trimmed") {
 		t.Fatalf("a group that is behind gets %.200s", first)
+	}
+}
+
+func TestKeysWithLongNamesAreReapedWithinACallsLimits(t *testing.T) {
+	t.Parallel()
+	const keys = 40
+	n, events := newNode(t, engine.Options{}), feedOf("k*")
+	events.Feeds[0].OnlyExpired = true
+	n.changeSettings(func(s *clustermap.Settings) { s.Events, s.CallBytes = events.Pack(), 2<<20 })
+	for i := range keys {
+		n.call("SET", fmt.Sprint(strings.Repeat("k", 60_000), i), "v", "PX", "100")
+	}
+	n.now += 200
+	for range keys {
+		n.reapOverdue()
+	}
+	if told := len(n.takeRecords()); told != keys {
+		t.Fatalf("%d of %d expiries were told", told, keys)
+	}
+}
+
+func TestFeedThatIsMadeAgainStartsWithAGapEvenIfItWasEmpty(t *testing.T) {
+	t.Parallel()
+	n, again := newNode(t, engine.Options{}), feedOf("k")
+	n.setEvents(feedOf("k"))
+	n.put(feed.Batch{})
+	n.setEvents(&clustermap.Events{Revision: 2})
+	n.runOwn(command.FeedDrop, []byte(feedStream))
+	again.Revision, again.Feeds[0].ID = 3, 3
+	n.setEvents(again)
+	for range 2 {
+		n.runOwn(command.FeedPut, []byte(feedStream), []byte{3}, nil)
+	}
+	if got := n.streamed("-"); !slices.Equal(got, []string{`1 gap ["reset"] null`}) {
+		t.Fatalf("the stream has %q", got)
+	}
+}
+
+func TestFeedReplacesAStreamWhoseCountCannotRise(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, engine.Options{})
+	n.do("XADD " + feedStream + " 99999999999999-18446744073709551615 a b")
+	n.setEvents(feedOf("k"))
+	n.do("INCR k")
+	batch, _ := n.outbox()
+	n.put(batch)
+	if got := n.streamed("-"); !slices.Equal(got, []string{`1 incr ["k"] 1`}) {
+		t.Fatalf("the stream has %q", got)
 	}
 }
 

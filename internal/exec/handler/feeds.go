@@ -2,6 +2,7 @@ package handler
 
 import (
 	"encoding/binary"
+	"math"
 
 	"lanternfall.example/tallow/internal/data/stream"
 	"lanternfall.example/tallow/internal/data/values"
@@ -33,14 +34,14 @@ func putInFeed(c *run) {
 	key, inboxes := c.Tx.Key(c.args[1]), feed.UnpackInboxes(c.Tx.Inboxes())
 	inbox := inboxes.Find(string(c.args[1]))
 	if inbox == nil {
-		inboxes = append(inboxes, feed.Inbox{Key: string(c.args[1]), Generation: c.Tx.Generation()})
+		inboxes = append(inboxes, feed.Inbox{Key: string(c.args[1]), Feed: id, Generation: c.Tx.Generation()})
 		inbox = &inboxes[len(inboxes)-1]
 	} else if inbox.Feed != 0 && inbox.Feed != id { // the name has been used again
 		key.Delete()
 		inbox.Close()
 	}
 	w := feedWriter{Stream: openFeedStream(key), inbox: inbox}
-	if last := (stream.ID{Time: inbox.LastTime, Seq: inbox.Count}); w.Last != last || inbox.Generation != c.Tx.Generation() { // F4
+	if last := (stream.ID{Time: inbox.LastTime, Seq: inbox.Count}); w.Last != last || inbox.Feed != id || inbox.Generation != c.Tx.Generation() { // F4
 		inbox.LastTime, inbox.Count = max(last.Time, w.Last.Time), max(last.Seq, w.Last.Seq)
 		w.add(c.readClock(), feed.Reset.Record().Append(nil))
 	}
@@ -56,11 +57,12 @@ func putInFeed(c *run) {
 }
 
 // openFeedStream goes on with a stream that is there, as after a restore, and replaces any other value.
+// So too a stream whose last ID leaves no room for the count.
 func openFeedStream(key *values.Key) *stream.Stream {
 	if key.Type() == values.TypeStream {
 		key.SetExpiresAt(0)
 		key.SetFrozen(false)
-		if s := key.OpenStream(); s != nil {
+		if s := key.OpenStream(); s != nil && s.Last.Seq <= math.MaxInt64 {
 			return s
 		}
 	}

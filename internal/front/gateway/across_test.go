@@ -142,7 +142,7 @@ func testHashingChangesNoOutcome(t *testing.T, u *user) {
 			}
 		}
 	}
-	if keys := u.last("KEYS {[0-9]*").Elements; len(keys) > 0 {
+	if keys := u.last("KEYS tallow-scratch:*").Elements; len(keys) > 0 {
 		t.Errorf("scratch keys remain: %v", keys)
 	}
 }

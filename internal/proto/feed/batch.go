@@ -39,15 +39,15 @@ func Changes(offset uint64, part []byte) iter.Seq[Change] {
 	}
 }
 
-// A Source is an outbox in one generation of its partition.
+// A Source is an outbox in one era of its partition.
 type Source struct {
-	Partition  clustermap.PartitionID
-	Generation uint32
+	Partition clustermap.PartitionID
+	Era       uint64
 }
 
 // A Batch has changes for one stream. Each offset and time is given as the difference from the last.
 //
-//	| ( 0 | partition | generation | ( end | time | record: bytes ) ... ) ... |
+//	| ( 0 | partition | era | ( end | time | record: bytes ) ... ) ... |
 type Batch struct {
 	Bytes  []byte
 	source Source
@@ -57,7 +57,7 @@ type Batch struct {
 // Add takes each source's changes in order.
 func (b *Batch) Add(source Source, c Change) {
 	if len(b.Bytes) == 0 || source != b.source {
-		b.Bytes, b.source, b.last = wire.AppendUint(b.Bytes, 0, uint64(source.Partition), uint64(source.Generation)), source, Change{}
+		b.Bytes, b.source, b.last = wire.AppendUint(b.Bytes, 0, uint64(source.Partition), source.Era), source, Change{}
 	}
 	b.Bytes, b.last = wire.AppendBytes(wire.AppendUint(b.Bytes, c.End-b.last.End, uint64(c.Time-b.last.Time)), c.Record), c
 }
@@ -70,7 +70,7 @@ func (b *Batch) All() iter.Seq2[Source, Change] {
 		for in := wire.NewReader(b.Bytes); in.Len() > 0; {
 			step := in.Uint()
 			if step == 0 {
-				source, c = Source{clustermap.PartitionID(in.Uint()), uint32(in.Uint())}, Change{}
+				source, c = Source{clustermap.PartitionID(in.Uint()), in.Uint()}, Change{}
 				continue
 			}
 			c = Change{End: c.End + step, Time: c.Time + int64(in.Uint()), Record: in.Bytes()}

@@ -7,7 +7,8 @@
 //	F1  A sender starts at the outbox's head, and leaves nothing out. A stream takes only what is beyond its mark for
 //	    that outbox. So each change arrives once and in order, however many primaries send it.
 //	F2  Whatever drops or undoes changes in a partition leaves a gap in its outbox, which goes to every stream.
-//	F3  Offsets leap ahead where a log may have lost its end, so no mark hides a new change.
+//	F3  Where a log may have lost its end, its outbox starts a higher era, so no mark hides a new change. What it still
+//	    holds is sent in its old era, so a promotion loses none of that, and repeats none.
 //	F4  A stream that is not as its inbox left it gets a gap before anything else.
 //	F5  Trimming turns the newest record that it removes into a gap, which only a reader that is behind can meet.
 package feed

@@ -35,7 +35,7 @@ func (in *Inbox) Admit(source Source, end uint64) bool {
 		in.marks = slices.Insert(in.marks, i, mark{})
 	}
 	last := &in.marks[i]
-	isNew := cmp.Or(cmp.Compare(source.Generation, last.Generation), cmp.Compare(end, last.end)) > 0
+	isNew := cmp.Or(cmp.Compare(source.Era, last.Era), cmp.Compare(end, last.end)) > 0
 	if isNew {
 		*last = mark{source, end}
 	}
@@ -67,7 +67,7 @@ func (all Inboxes) Pack() (packed []byte) {
 		}
 		packed = wire.AppendUint(wire.AppendBytes(packed, in.Key), in.Feed, uint64(in.Generation), in.LastTime, in.Count, in.Gaps, uint64(len(in.marks)))
 		for _, m := range in.marks {
-			packed = wire.AppendUint(packed, uint64(m.Partition), uint64(m.Generation), m.end)
+			packed = wire.AppendUint(packed, uint64(m.Partition), m.Era, m.end)
 		}
 	}
 	return packed
@@ -79,7 +79,7 @@ func UnpackInboxes(packed []byte) (all Inboxes) {
 		in := Inbox{Key: string(r.Bytes()), Feed: r.Uint(), Generation: uint32(r.Uint()), LastTime: r.Uint(), Count: r.Uint(), Gaps: r.Uint()}
 		in.marks = make([]mark, r.Count())
 		for i := range in.marks {
-			in.marks[i] = mark{Source{clustermap.PartitionID(r.Uint()), uint32(r.Uint())}, r.Uint()}
+			in.marks[i] = mark{Source{clustermap.PartitionID(r.Uint()), r.Uint()}, r.Uint()}
 		}
 		all = append(all, in)
 	}

@@ -3,6 +3,7 @@ package feed
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -32,8 +33,15 @@ func IsStreamOf(events *clustermap.Events, name []byte) bool {
 	return events.FeedNamed(string(feedName)) != nil
 }
 
-// IsOwnKey reports whether a key is a feed's stream, or a draft of an import or a restore. Nothing is told of those.
+// IsStream reports whether a name is of the kind that feeds use.
+func IsStream(name []byte) bool { return bytes.HasPrefix(name, []byte(streamPrefix+"{")) }
+
+// ScratchPrefix starts the keys that a command across slots makes and deletes on its way.
+const ScratchPrefix = "tallow-scratch:"
+
+var ownPrefixes = [][]byte{[]byte(streamPrefix), []byte(ScratchPrefix), []byte("tallow-import:"), []byte("tallow-restore:")}
+
+// IsOwnKey reports whether a key is a feed's stream, a scratch key, or a draft of an import or a restore. Nothing is told of those.
 func IsOwnKey(name []byte) bool {
-	return bytes.HasPrefix(name, []byte("tallow-")) &&
-		(bytes.HasPrefix(name, []byte(streamPrefix)) || bytes.HasPrefix(name, []byte("tallow-import:")) || bytes.HasPrefix(name, []byte("tallow-restore:")))
+	return bytes.HasPrefix(name, []byte("tallow-")) && slices.ContainsFunc(ownPrefixes, func(prefix []byte) bool { return bytes.HasPrefix(name, prefix) })
 }

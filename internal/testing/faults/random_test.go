@@ -67,7 +67,7 @@ func TestRandomFaults(t *testing.T) {
 	seed, rounds := uint64(setting(t, "TALLOW_TEST_SEED", 1)), setting(t, "TALLOW_TEST_ROUNDS", 8)
 	t.Parallel()
 	r := startScenario(t, testcluster.Options{Nodes: 5, Env: []string{"TALLOW_DROP_AFTER=1s", "TALLOW_AUDIT_INTERVAL=2s"}}, seed)
-	random, copied := rand.New(rand.NewPCG(seed, 0)), r.watchCopies()
+	random, copied, fed := rand.New(rand.NewPCG(seed, 0)), r.watchCopies(), r.watchFeed()
 	for round := range rounds {
 		moved := make(chan error, 1)
 		move := []string{"move", "--partition", strconv.Itoa(random.IntN(8)), "--to", r.anyNode(random).Name}
@@ -78,6 +78,7 @@ func TestRandomFaults(t *testing.T) {
 		}
 	}
 	copied.finish()
+	fed.finish()
 	if err := r.verdict(); err != nil {
 		t.Fatal(err)
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -322,6 +323,30 @@ func TestGroupsReadOnlyTheFeedsThatTheirUsersMay(t *testing.T) {
 	}
 	if acknowledged := r.do("XACK tallow-feed:{orders.0} clerks " + records[0].entry).Int; acknowledged != 1 {
 		t.Fatalf("%d records were pending", acknowledged)
+	}
+}
+
+func TestToolsPassOverTheStreamsOfFeeds(t *testing.T) {
+	r := start(t, testcluster.Options{})
+	port := strconv.Itoa(testcluster.Ports(t, 1))
+	testcluster.Valkey(t, "--bind", "127.0.0.1", "--port", port)
+	valkey := "127.0.0.1:" + port
+	r.MustRun("feed", "create", "all", "--match", "*")
+	connect(t, valkey).expect("RPUSH jobs a", ":1")
+	r.MustRun("import", "--from", valkey, "--seeds", r.Nodes[0].Addr)
+	backup := filepath.Join(t.TempDir(), "backup")
+	r.MustRun("backup", backup)
+	if _, err := r.client.Multi(t.Context(), words("RENAME jobs moved")); err != nil { // which is across slots
+		t.Fatal(err)
+	}
+	r.MustRun("restore", backup, "--match", "*", "--yes")
+	var seen []string
+	r.follow(patiently(t), "tallow-feed:{all.0}", "0", func(record record) bool {
+		seen = append(seen, record.op+" "+record.key)
+		return !slices.Contains(seen, "restore jobs") || !slices.Contains(seen, "rename moved")
+	})
+	if slices.Sort(seen); len(seen) != 4 || !slices.Equal(seen[:3], []string{"rename jobs", "rename moved", "restore jobs"}) {
+		t.Fatalf("the feed has %q", seen)
 	}
 }
 

@@ -22,6 +22,7 @@ var genericScenes = []string{
 	"ZADD {k}a 1 x 2 y; ZPOPMIN {k}a; ZRANGESTORE {k}b {k}a 0 -1; ZREMRANGEBYRANK {k}a 0 -1; ZUNIONSTORE {k}b 1 {k}a",
 	"HSET {k}a x 1 y 2; HDEL {k}a x; HGETDEL {k}a FIELDS 1 y; SET {k}b 1; BITOP AND {k}b {k}a; SET {k}b 1; SORT {k}a STORE {k}b",
 	"MULTI; SET {k}a 1; EXPIRE {k}a 100; DEL {k}a; EXEC; SET {k}a 1; EVAL return(redis.call('del',KEYS[1])) 1 {k}a",
+	"RPUSH a 1 2; LMOVE a b LEFT RIGHT; RENAME a c; COPY c a; SADD d 1; SMOVE d e 1; ZUNIONSTORE f 2 d e; DEL a; DEL b; DEL c; DEL e; DEL f", // across slots
 }
 
 // hear returns what each channel has carried during a scene, since only messages on one channel keep their order.

@@ -13,6 +13,7 @@ import (
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/feed"
 	"lanternfall.example/tallow/internal/tap"
 )
 
@@ -110,6 +111,8 @@ func (r *keyRestore) isPast(expiry int64) bool { return expiry != 0 && expiry <=
 func (r *keyRestore) rename(key *values.KeyInfo) (chosen bool, err error) {
 	switch {
 	case !r.has(key.Name) || transfer.IsDraft(string(key.Name)):
+		return false, nil
+	case len(r.prefix) == 0 && feed.IsStream(key.Name): // only its feed may write it
 		return false, nil
 	case len(r.prefix)+len(key.Name) > command.MaxKeyBytes:
 		return false, tap.Final(fmt.Errorf("with the prefix, the name of %.80q is over %d bytes", key.Name, command.MaxKeyBytes))

@@ -7,6 +7,7 @@ import (
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/exec/transfer"
+	"lanternfall.example/tallow/internal/proto/feed"
 )
 
 // findExtraKeys lists the keys that only Tallow has.
@@ -22,7 +23,7 @@ func (im *importer) findExtraKeys(ctx context.Context) error {
 		}
 		var checks errgroup.Group
 		for i, name := range names {
-			if !atSource[i] && !transfer.IsDraft(name) {
+			if !atSource[i] && !transfer.IsDraft(name) && !feed.IsStream([]byte(name)) {
 				checks.Go(func() error { return im.noteExtra(ctx, name) })
 			}
 		}
