@@ -18,6 +18,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [commit-path](commit-path.md): Nodes replicate in rounds, with few partners.
 - [shared-log](shared-log.md): All partitions share one log, from which any segment can be trimmed.
 - [one-write](one-write.md): A commit is one write to a ring, with up to four in flight. Threads make it, since AIO delayed failovers.
+- [threads-in-the-way](threads-in-the-way.md): Traces of the slowest updates. Hot threads stood behind background work, which now gives way.
 - [slowest-updates](slowest-updates.md): What the slowest 1% wait for. Socket threads now spin on a machine of four cores.
 - [peer-links](peer-links.md): A sender writes straight to the socket, and a goroutine takes only what would block.
 - [five-copies](five-copies.md): Five copies with commits on three bear two losses. Three with commits on all stall too often.

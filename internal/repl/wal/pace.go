@@ -15,6 +15,7 @@ const (
 	breakEven = 1.5
 	// leastSaving is about what a write costs the other requests, in threads woken and in flushes that take turns. With k writes
 	// in flight the next one ends after a (k+1)th of a write's time, on average, and a commit waits for that unless it is longer.
+	// A second write is exempt: one at a time was slower than two (journal/threads-in-the-way.md).
 	leastSaving = 150 * time.Microsecond
 	// A mean covers about meanOver writes. One counts as longestSample times the mean at most.
 	meanOver, longestSample = 16, 4
@@ -29,7 +30,7 @@ type pace struct {
 }
 
 func (p *pace) allows(inFlight int) bool {
-	if saving := p.took[0] / float64(inFlight+1); inFlight > 0 && saving > 0 && saving < float64(leastSaving) {
+	if saving := p.took[0] / float64(inFlight+1); inFlight > 1 && saving > 0 && saving < float64(leastSaving) {
 		return false
 	}
 	return inFlight < len(p.took) && p.took[inFlight] <= breakEven*p.took[0]

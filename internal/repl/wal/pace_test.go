@@ -59,7 +59,7 @@ func TestPaceIsNearTheBestFixedDepth(t *testing.T) {
 }
 
 func TestQuickDiskGetsFewerWritesAtOnce(t *testing.T) {
-	for took, want := range map[time.Duration]int{100 * time.Microsecond: 1, 400 * time.Microsecond: 2, time.Millisecond: 4} {
+	for took, want := range map[time.Duration]int{100 * time.Microsecond: 2, 400 * time.Microsecond: 2, time.Millisecond: 4} {
 		var p pace
 		depth := 0
 		for ; p.allows(depth); depth++ {
