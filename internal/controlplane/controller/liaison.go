@@ -19,7 +19,7 @@ import (
 )
 
 // This file is the leader's dealings with the other cluster of a pair. A standby's watches its source's map,
-// and asks for cuts (S1). A promoted cluster's tells its old source that it has been replaced.
+// and asks for cuts (S1). A promoted cluster's tells its old sources that they have been replaced.
 
 const (
 	cutInterval = time.Second
@@ -50,19 +50,20 @@ type liaison struct {
 	director *failover.Director
 	began    clustermap.Version
 	seeds    []string
+	untold   int
 	stop     context.CancelFunc
 }
 
 // keepLiaison starts and stops it. It runs on the Core's goroutine.
 func (s *server) keepLiaison(ctx context.Context, group *sync.WaitGroup) {
 	m, director, old := s.core.state.Map, s.core.Director(), s.liaison
-	if old.director == director && old.began == m.Standby.Began && slices.Equal(old.seeds, m.Standby.Seeds) {
+	if old.director == director && old.began == m.Standby.Began && slices.Equal(old.seeds, m.Standby.Seeds) && old.untold == len(m.Standby.Untold) {
 		return
 	}
 	if old.stop != nil {
 		old.stop()
 	}
-	s.liaison = liaison{director: director, began: m.Standby.Began, seeds: m.Standby.Seeds}
+	s.liaison = liaison{director: director, began: m.Standby.Began, seeds: m.Standby.Seeds, untold: len(m.Standby.Untold)}
 	if director == nil || s.config.OpenPeer == nil {
 		return
 	}
@@ -74,15 +75,15 @@ func (s *server) keepLiaison(ctx context.Context, group *sync.WaitGroup) {
 			}
 		})
 	}
-	switch {
-	case m.Standby.Role == clustermap.Follows:
+	if m.Standby.Role == clustermap.Follows {
 		watch := &sourceWatch{server: s, tell: tell, yields: make(chan struct{}, 1)}
 		group.Go(func() { watch.watchMap(ctx, m.Standby.Seeds) })
 		group.Go(func() { watch.takeCuts(ctx) })
-	case failover.OwesNotice(m):
+	}
+	for _, source := range failover.OwedNotices(m) {
 		group.Go(func() {
-			s.visitPeer(ctx, m.Standby.Seeds, failover.Notice(m), func(_ *clustermap.Map, err error) {
-				tell(func(d *failover.Director) { d.HearNotice(err) })
+			s.visitPeer(ctx, source.Seeds, failover.Notice(m, source), func(_ *clustermap.Map, err error) {
+				tell(func(d *failover.Director) { d.HearNotice(source.Cluster, err) })
 			})
 		})
 	}

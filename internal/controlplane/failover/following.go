@@ -17,8 +17,8 @@ type StandbyNews struct {
 	Instant *clustermap.Cut `cbor:",omitempty"`
 	Horizon clustermap.Ends `cbor:",omitempty"`
 	Upkeep  []Upkeep        `cbor:",omitempty"`
-	// Told says that the source that this cluster has replaced knows it.
-	Told bool `cbor:",omitempty"`
+	// Told is an old source that now knows of its replacement.
+	Told clustermap.ClusterID `cbor:",omitempty"`
 }
 
 // Upkeep does for one partition what its leader would.
@@ -34,8 +34,9 @@ type Upkeep struct {
 
 func (e *edit) noteStandbyNews(news *StandbyNews) {
 	each(news.Upkeep, e.keepUp)
-	if news.Told && OwesNotice(e.Map) {
-		e.changeStandby().Seeds = nil
+	if news.Told != 0 {
+		standby := e.changeStandby()
+		standby.Untold = without(standby.Untold, news.Told)
 	}
 	if e.Map.Standby.Role != clustermap.Follows {
 		return

@@ -29,7 +29,8 @@ type standbyWatch struct {
 	// cuts are those that may yet become the instant, oldest first, and taken counts all.
 	cuts  []pendingCut
 	taken uint
-	told  bool
+	// notices has the outcome of the last one to each old source.
+	notices map[clustermap.ClusterID]error
 	// These are why the last attempts failed, if they did.
 	sourceErr, cutErr error
 }
@@ -51,7 +52,7 @@ type holder struct {
 
 func (d *Director) standbyWatch() *standbyWatch {
 	if began := d.state.Map.Standby.Began; d.standby.began != began {
-		d.standby = standbyWatch{began: began}
+		d.standby = standbyWatch{began: began, notices: map[clustermap.ClusterID]error{}}
 	}
 	return &d.standby
 }
@@ -81,14 +82,18 @@ func (d *Director) HearCut(cut *clustermap.Cut, err error) {
 	d.nextReview = time.Time{}
 }
 
-// HearNotice takes the outcome of giving [Notice] to the source that this cluster has replaced.
-func (d *Director) HearNotice(err error) {
-	w := d.standbyWatch()
-	w.told, w.sourceErr = err == nil, err
+// HearNotice takes the outcome of giving [Notice] to an old source.
+func (d *Director) HearNotice(old clustermap.ClusterID, err error) {
+	d.standbyWatch().notices[old] = err
 }
 
-// PeerTrouble says why the last attempt to reach the other cluster failed, or is empty.
+// PeerTrouble says why a standby's last attempt to reach its source failed, or that an old source has answered with [ErrRival]. Otherwise it is empty.
 func (d *Director) PeerTrouble() string {
+	for _, old := range OwedNotices(d.state.Map) {
+		if err := d.standbyWatch().notices[old.Cluster]; err != nil && err.Error() == ErrRival.Error() { // a refusal travels as text
+			return err.Error()
+		}
+	}
 	if err := cmp.Or(d.standbyWatch().sourceErr, d.standby.cutErr); err != nil {
 		return err.Error()
 	}
@@ -145,7 +150,12 @@ func (d *Director) reviewStandby() *StandbyNews {
 	if m.Standby.Changed == 0 {
 		return nil
 	}
-	news, instant := StandbyNews{Told: w.told && OwesNotice(m)}, m.Standby.Instant
+	news, instant := StandbyNews{}, m.Standby.Instant
+	for _, old := range OwedNotices(m) {
+		if err, heard := w.notices[old.Cluster]; heard && err == nil {
+			news.Told = old.Cluster
+		}
+	}
 	if m.Standby.Role == clustermap.Follows {
 		if w.source != nil && (m.Standby.Source == nil || w.source.Routes.Version > m.Standby.Source.Version) && CheckSource(m, w.source) == nil {
 			news.Source = w.source
@@ -160,7 +170,7 @@ func (d *Director) reviewStandby() *StandbyNews {
 			news.Upkeep = append(news.Upkeep, u)
 		}
 	}
-	if news.Source == nil && news.Instant == nil && news.Horizon == nil && news.Upkeep == nil && !news.Told {
+	if news.Source == nil && news.Instant == nil && news.Horizon == nil && news.Upkeep == nil && news.Told == 0 {
 		return nil
 	}
 	return new(news)

@@ -55,6 +55,8 @@ type Succession struct {
 	// Term is the successor's, for Replace. Basis is the Changed of the source's Standby, for Yield.
 	Term  uint64             `cbor:",omitempty"`
 	Basis clustermap.Version `cbor:",omitempty"`
+	// Heir, for Replace, is the standby that was promoted in the source's place. The Successor may have followed it since.
+	Heir clustermap.ClusterID `cbor:",omitempty"`
 }
 
 // Forget has the cluster serve on its own.
@@ -69,6 +71,9 @@ var (
 	ErrNoInstant         = errors.New("the standby has no instant to go on from yet; `tallow status` shows what it waits for")
 	ErrRoleChanged       = errors.New("the cluster's role has changed meanwhile; see `tallow status`")
 )
+
+// ErrRival is an old source's answer to a cluster that claims its place, when that has gone to another, or it has taken it back.
+var ErrRival = errors.New("the old source has another successor, or serves again, so two clusters take writes; keep clients from one, and run `tallow standby forget` here")
 
 // CheckServes refuses what only a cluster that takes writes may do.
 func CheckServes(m *clustermap.Map) error {
@@ -238,14 +243,20 @@ func (e *edit) handOverCluster(order *Follow) error {
 	return nil
 }
 
-// replace does nothing at a cluster that follows already, or has been promoted since.
+// replace succeeds only if the cluster gives way to this successor, since that one then takes itself to be alone.
 func (e *edit) replace(order *Succession) error {
 	own := e.Map.Standby
-	if order.Source != e.Map.Cluster {
+	hasGivenWay := own.Role == clustermap.Follows || own.Role == clustermap.Replaced
+	switch {
+	case order.Source != e.Map.Cluster:
 		return clustermap.ErrForeignCluster
-	}
-	if own.Role == clustermap.Follows || own.Term >= order.Term {
+	case hasGivenWay && (own.Peer == order.Successor || own.Peer == order.Heir):
+		if own.Instant != nil && own.Instant.Yield != 0 {
+			e.takeRole(own.Role) // which voids the last order of a switch, if that is still on its way
+		}
 		return nil
+	case hasGivenWay || own.Term >= order.Term:
+		return ErrRival
 	}
 	standby := e.takeRole(clustermap.Replaced)
 	standby.Peer, standby.Seeds, standby.Term, standby.Instant = order.Successor, order.Seeds, order.Term, nil
@@ -269,9 +280,11 @@ func (e *edit) promote(order *Promote, unixSeconds int64) error {
 	if err := e.goOnFromInstant(unixSeconds); err != nil {
 		return err
 	}
-	if standby := e.changeStandby(); order.Yield != 0 {
-		standby.Promotion.Switched, standby.Seeds = true, nil
+	standby := e.changeStandby()
+	if standby.Promotion.Switched = order.Yield != 0; order.Yield == 0 {
+		standby.Untold = append(without(standby.Untold, standby.Peer), clustermap.Predecessor{Cluster: standby.Peer, Seeds: standby.Seeds, Heir: e.Map.Cluster})
 	}
+	standby.Seeds = nil
 	return nil
 }
 
@@ -320,8 +333,10 @@ func (e *edit) endPromotion() {
 
 // forget deletes nothing that could be used. A standby goes on from its instant, or starts empty if it has none.
 func (e *edit) forget(order *Forget, unixSeconds int64) error {
-	switch own := e.Map.Standby; {
-	case own.Peer == 0:
+	own := e.Map.Standby
+	var untold []clustermap.Predecessor
+	switch {
+	case own.Peer == 0 && (len(own.Untold) == 0 || own.Began != order.Began):
 		return nil
 	case own.Began != order.Began:
 		return ErrRoleChanged
@@ -334,21 +349,28 @@ func (e *edit) forget(order *Forget, unixSeconds int64) error {
 			return err
 		}
 	case !own.Role.ServesClients():
-		e.takeRole(clustermap.Serves)
+		untold = e.takeRole(clustermap.Serves).Untold // it forgets only its successor
 	}
 	standby := e.changeStandby()
-	standby.Peer, standby.Seeds = 0, nil
+	standby.Peer, standby.Seeds, standby.Untold = 0, nil, untold
 	return nil
 }
 
-// OwesNotice reports whether a cluster has been promoted without its source, which has yet to learn of it.
-func OwesNotice(m *clustermap.Map) bool {
-	return m.Standby.Role.ServesClients() && len(m.Standby.Seeds) > 0
+// OwedNotices returns the old sources that the cluster must tell of their replacement.
+func OwedNotices(m *clustermap.Map) []clustermap.Predecessor {
+	if !m.Standby.Role.ServesClients() {
+		return nil
+	}
+	return m.Standby.Untold
 }
 
-// Notice returns the order that tells that source.
-func Notice(m *clustermap.Map) *Order {
+// Notice returns the order that tells one of them.
+func Notice(m *clustermap.Map, old clustermap.Predecessor) *Order {
 	return &Order{Standby: &StandbyOrder{Replace: &Succession{
-		Source: m.Standby.Peer, Successor: m.Cluster, Seeds: slices.Clone(m.Controllers), Term: m.Standby.Term,
+		Source: old.Cluster, Successor: m.Cluster, Heir: old.Heir, Seeds: slices.Clone(m.Controllers), Term: m.Standby.Term,
 	}}}
+}
+
+func without(untold []clustermap.Predecessor, cluster clustermap.ClusterID) []clustermap.Predecessor {
+	return slices.DeleteFunc(slices.Clone(untold), func(old clustermap.Predecessor) bool { return old.Cluster == cluster })
 }

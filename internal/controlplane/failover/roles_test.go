@@ -43,13 +43,18 @@ func (s *script) followOrder(source *script) StandbyOrder {
 
 // newPair returns a standby whose replicas have all been emptied.
 func newPair(t *testing.T) (source, standby *script) {
-	source, standby = newRegion(t, 1), newRegion(t, 2)
+	source = newRegion(t, 1)
+	return source, newStandby(t, 2, source)
+}
+
+func newStandby(t *testing.T, id clustermap.ClusterID, source *script) *script {
+	standby := newRegion(t, id)
 	standby.mustOrder(Order{Restore: &RestoreStep{To: clustermap.Restore{Attempt: 9, Step: 1}}})
 	standby.expectRole(standby.orderTwice(standby.followOrder(source)), clustermap.Follows)
 	for node := a; node <= c; node++ {
 		standby.hold(node, control.Holding{Discarded: true})
 	}
-	return source, standby
+	return standby
 }
 
 // hold has a node say the same of both its replicas.
@@ -245,7 +250,7 @@ func TestASwitchNeverHasTwoClustersServe(t *testing.T) {
 	}
 	source.expectInstant(7)
 	standby.expectRole(standby.orderTwice(standby.promoteOrder(source.standby().Instant.Yield)), clustermap.Promoting)
-	if own := standby.standby(); !own.Promotion.Switched || own.Term != source.standby().Term || OwesNotice(standby.state.Map) || source.partition().Replicas[0].Discard {
+	if own := standby.standby(); !own.Promotion.Switched || own.Term != source.standby().Term || len(OwedNotices(standby.state.Map)) > 0 || source.partition().Replicas[0].Discard {
 		t.Errorf("the successor has %+v, and the source %+v", own, source.standby())
 	}
 }
@@ -254,11 +259,11 @@ func TestAnOldSourceIsReplacedAndFollowsWithItsLogs(t *testing.T) {
 	source, standby := newPair(t)
 	standby.catchUp(source, 5)
 	standby.expectRole(standby.orderTwice(standby.promoteOrder(0)), clustermap.Promoting)
-	notice := *Notice(standby.state.Map).Standby
+	notice := standby.notice(0)
 	source.expectRole(source.orderTwice(notice), clustermap.Replaced)
 	source.expect(2, clustermap.Sealing, 0)
-	standby.director.HearNotice(nil)
-	if standby.pass(idleReviewInterval); OwesNotice(standby.state.Map) {
+	standby.director.HearNotice(source.state.Map.Cluster, nil)
+	if standby.pass(idleReviewInterval); len(OwedNotices(standby.state.Map)) > 0 {
 		t.Error("the successor goes on telling it")
 	}
 	source.expectRole(source.orderTwice(source.followOrder(standby)), clustermap.Follows)
@@ -273,7 +278,82 @@ func TestAForgottenStandbyKeepsItsInstantAndTellsNobody(t *testing.T) {
 	standby.catchUp(source, 5)
 	standby.expectRole(standby.orderTwice(standby.forgetOrder()), clustermap.Promoting)
 	standby.expectInstant(5)
-	if mustBeEmpty, err := CheckFollow(source.state.Map, SourceMapOf(standby.state.Map)); !mustBeEmpty || err != nil || OwesNotice(standby.state.Map) {
+	if mustBeEmpty, err := CheckFollow(source.state.Map, SourceMapOf(standby.state.Map)); !mustBeEmpty || err != nil || len(OwedNotices(standby.state.Map)) > 0 {
 		t.Errorf("it passes for the source's successor: %v", err)
+	}
+}
+
+// notice returns the order for one of the old sources that the cluster must tell.
+func (s *script) notice(i int) StandbyOrder {
+	s.Helper()
+	owed := OwedNotices(s.state.Map)
+	if i >= len(owed) {
+		s.Fatalf("it owes only the notices %v", owed)
+	}
+	return *Notice(s.state.Map, owed[i]).Standby
+}
+
+// handOver takes a switch up to its last order, which it returns.
+func (s *script) handOver(successor *script, seq clustermap.Seq) StandbyOrder {
+	s.Helper()
+	s.expectRole(s.orderTwice(s.yieldOrder(successor)), clustermap.Yielding)
+	successor.catchUp(s, seq)
+	s.expectRole(s.orderTwice(s.handOverOrder(successor)), clustermap.Follows)
+	return successor.promoteOrder(s.standby().Instant.Yield)
+}
+
+func TestASecondSuccessorLearnsThatItIsOne(t *testing.T) {
+	for name, givePlace := range map[string]func(source, first *script){
+		"switched": func(source, first *script) { source.handOver(first, 6) },
+		"replaced": func(source, first *script) {
+			first.expectRole(first.orderTwice(first.promoteOrder(0)), clustermap.Promoting)
+			source.expectRole(source.orderTwice(first.notice(0)), clustermap.Replaced)
+		},
+	} {
+		source, first := newPair(t)
+		second := newStandby(t, 3, source)
+		first.catchUp(source, 5)
+		second.catchUp(source, 5)
+		givePlace(source, first)
+		if err := CheckSource(second.state.Map, SourceMapOf(source.state.Map)); !errors.Is(err, ErrSucceeded) {
+			t.Errorf("%s: the second standby finds %v", name, err)
+		}
+		second.expectRole(second.orderTwice(second.promoteOrder(0)), clustermap.Promoting) // as if it was cut off
+		second.director.HearNotice(source.state.Map.Cluster, source.orderTwice(second.notice(0)))
+		second.pass(idleReviewInterval)
+		if trouble := second.director.PeerTrouble(); trouble != ErrRival.Error() || source.standby().Peer != first.state.Map.Cluster {
+			t.Errorf("%s: its trouble is %q, and the source has %+v", name, trouble, source.standby())
+		}
+	}
+}
+
+func TestAnOldSourceIsToldByWhicheverClusterServes(t *testing.T) {
+	old, heir := newPair(t)
+	heir.catchUp(old, 5)
+	heir.expectRole(heir.orderTwice(heir.promoteOrder(0)), clustermap.Promoting)
+	heir.standby().Role = clustermap.Serves
+	next := newStandby(t, 3, heir)
+	next.catchUp(heir, 6)
+
+	heir.expectRole(heir.orderTwice(heir.yieldOrder(next)), clustermap.Yielding)
+	heir.expectRole(heir.orderTwice(heir.forgetOrder()), clustermap.Serves)
+	heir.notice(0) // calling a switch off forgets only that
+
+	next.expectRole(next.orderTwice(heir.handOver(next, 7)), clustermap.Promoting)
+	old.expectRole(old.orderTwice(next.notice(0)), clustermap.Replaced)
+	old.expectRole(old.orderTwice(old.followOrder(next)), clustermap.Follows)
+	if next.expectRole(next.orderTwice(next.forgetOrder()), clustermap.Promoting); len(OwedNotices(next.state.Map)) > 0 {
+		t.Error("it has not forgotten the old source")
+	}
+}
+
+func TestASwitchCannotEndOnceItsSourceHasTakenItsPlaceBack(t *testing.T) {
+	source, standby := newPair(t)
+	standby.catchUp(source, 5)
+	last := source.handOver(standby, 6)
+	source.expectRole(source.orderTwice(source.promoteOrder(0)), clustermap.Promoting)
+	standby.expectRole(standby.orderTwice(source.notice(0)), clustermap.Follows)
+	if err := standby.orderTwice(last); !errors.Is(err, ErrRoleChanged) {
+		t.Errorf("both serve, and each takes itself to be alone: %v", err)
 	}
 }

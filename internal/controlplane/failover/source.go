@@ -3,7 +3,9 @@ package failover
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -19,7 +21,8 @@ type SourceMap struct {
 func SourceMapOf(m *clustermap.Map) *SourceMap {
 	settings := m.Since(0)
 	settings.Nodes, settings.Partitions, settings.RollCall = nil, nil, nil
-	settings.Users, settings.Standby = &m.Users, &clustermap.Standby{Role: m.Standby.Role, Term: m.Standby.Term, Peer: m.Standby.Peer}
+	own := &m.Standby
+	settings.Users, settings.Standby = &m.Users, &clustermap.Standby{Role: own.Role, Term: own.Term, Peer: own.Peer, Seeds: own.Seeds, Untold: own.Untold}
 	routes := &clustermap.Source{Version: m.Version, Generation: m.Generation(), Clock: m.LoggedClock()}
 	for _, node := range m.Nodes {
 		routes.PeerAddrs = append(routes.PeerAddrs, node.PeerAddr)
@@ -46,16 +49,21 @@ func (s *SourceMap) hasGoneBack(followed *clustermap.Source) bool {
 
 var errSourceIsNewer = errors.New("the source has a higher feature level; upgrade the standby first")
 
+// ErrSucceeded says that a standby has no place to take, since its source has given that to another.
+var ErrSucceeded = errors.New("another cluster has taken the source's place")
+
 // CheckSource says why a standby must take nothing more from the cluster at its source's addresses, if that is so.
 func CheckSource(m *clustermap.Map, source *SourceMap) error {
-	switch {
+	switch theirs := source.Settings.Standby; {
 	case source.Settings.Cluster != m.Standby.Peer:
 		return errors.New("another cluster answers at the source's addresses")
+	case (theirs.Role == clustermap.Follows || theirs.Role == clustermap.Replaced) && theirs.Peer != m.Cluster:
+		return fmt.Errorf("%w; run `tallow standby follow %s`, or `tallow standby forget` to serve this copy on its own", ErrSucceeded, strings.Join(theirs.Seeds, ","))
 	case source.Settings.Level > m.Level:
 		return errSourceIsNewer
 	case source.hasGoneBack(m.Standby.Source):
 		return errors.New("the source has gone back to old folders; promote this cluster, or run `tallow standby follow` again to copy everything anew")
-	case source.Settings.Standby.Role == clustermap.Follows:
+	case theirs.Role == clustermap.Follows:
 		return errors.New("the source is a standby too; if a switch was interrupted, run its `tallow standby promote` again")
 	}
 	return nil
@@ -67,7 +75,7 @@ func (e *edit) adopt(source *SourceMap) {
 		return
 	}
 	standby, settings := e.changeStandby(), source.Settings
-	standby.Source, standby.Term = source.Routes, settings.Standby.Term
+	standby.Source, standby.Term, standby.Untold = source.Routes, settings.Standby.Term, without(settings.Standby.Untold, e.Map.Cluster)
 	e.Map.IDRetention, e.Map.Events, e.Map.Hot = settings.IDRetention, settings.Events, withoutEdges(settings.Hot)
 	if own, users := e.Map.Users, *settings.Users; !bytes.Equal(own.Table, users.Table) || own.OwnPassword != users.OwnPassword {
 		users.Changed = own.Changed

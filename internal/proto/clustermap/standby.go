@@ -59,7 +59,7 @@ type Standby struct {
 	Emptied Version `cbor:"11,keyasint,omitempty"`
 	// Term counts the promotions that have led to the data.
 	Term uint64 `cbor:"3,keyasint,omitempty"`
-	// Peer is the other cluster, and Seeds are its controllers. A promoted cluster drops the Seeds once that one knows.
+	// Peer is the other cluster, and Seeds are its controllers. A cluster that serves has no Seeds.
 	Peer  ClusterID `cbor:"4,keyasint,omitempty"`
 	Seeds []string  `cbor:"5,keyasint,omitempty"`
 	// Source is set while the cluster Follows, once the source has been heard.
@@ -71,6 +71,16 @@ type Standby struct {
 	Horizon Ends `cbor:"9,keyasint,omitempty"`
 	// Promotion is the cluster's last.
 	Promotion Promotion `cbor:"8,keyasint,omitzero"`
+	// Untold lists the sources that have been replaced and may not know it. It follows to a standby, so whichever cluster serves tells them.
+	Untold []Predecessor `cbor:"12,keyasint,omitempty"`
+}
+
+// A Predecessor is a source whose standby was promoted without it.
+type Predecessor struct {
+	Cluster ClusterID `cbor:"1,keyasint,omitempty"`
+	Seeds   []string  `cbor:"2,keyasint,omitempty"`
+	// Heir is that standby.
+	Heir ClusterID `cbor:"3,keyasint,omitempty"`
 }
 
 // Limit returns the last entry that a Following replica may apply, given where its data stands (S2).

@@ -82,9 +82,12 @@ func checkStandby(c *Cluster, found *control.Findings) {
 	if lag := c.Standby.Lag(c.View.Time); lag >= control.WorryingStandbyLag {
 		found.Problem("the standby is %v behind: %s", lag.Round(time.Second), c.StandbyObstacle())
 	}
-	if failover.OwesNotice(c.Map) {
+	if c.View.PeerTrouble == failover.ErrRival.Error() {
+		found.Problem("%v", failover.ErrRival)
+	}
+	for _, old := range failover.OwedNotices(c.Map) {
 		found.Notice("the old source at %s has not been told that it is replaced, and may be taking writes that will be lost; if it is gone for good, run `tallow standby forget`",
-			strings.Join(c.Standby.Seeds, ","))
+			strings.Join(old.Seeds, ","))
 	}
 }
 

@@ -44,9 +44,12 @@ func Promote(ctx context.Context, o Options, acceptLoss bool) (*admin.Cluster, e
 		s.patience = lossPatience
 	}
 	yield, err := s.takeOver(ctx)
-	if err != nil && (!acceptLoss || ctx.Err() != nil) {
+	switch {
+	case errors.Is(err, failover.ErrSucceeded):
+		return nil, err
+	case err != nil && (!acceptLoss || ctx.Err() != nil):
 		return nil, s.callOff(ctx, err)
-	} else if err != nil {
+	case err != nil:
 		o.Progress("going on without the source: " + err.Error())
 	}
 	if _, err := submit(context.WithoutCancel(ctx), client, failover.StandbyOrder{Promote: &failover.Promote{Began: own.Standby.Began, Yield: yield}}); err != nil {
