@@ -14,6 +14,9 @@ func (n *Node) findings() (found control.Findings) {
 	if n.engine.DiskIsFull() {
 		found.Notice("its disk is nearly full, down to its --disk-reserve, so it refuses writes that add data")
 	}
+	if n.puller != nil && n.host.IsCramped() {
+		found.Problem("it takes nothing from the source until its disk has more room")
+	}
 	if n.damagedStores.Load() > 0 {
 		found.Notice("it has set damaged data aside; check its disk, and delete %s once the cluster is healthy", n.folder.path(damagedDir))
 	}

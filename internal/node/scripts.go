@@ -67,6 +67,9 @@ func (l *librarian) do(ctx context.Context, args ...[]byte) (resp.Value, error) 
 	if err != nil {
 		return resp.Value{}, err
 	}
+	if m := l.node.Map(); m != nil && clustermap.IsForAnotherCluster(m.Standby.Role.Refusal()) {
+		return resp.Value{}, command.Error(m.Standby.Role.Refusal())
+	}
 	frame := parsed.AppendPayload([]byte{scriptsCommand})
 	for {
 		if m := l.node.Map(); m != nil && m.Created() {

@@ -250,7 +250,7 @@ func (l *leader) view(request *AdminRequest) *View {
 	view := &View{Map: state.Map.Since(request.Have), Health: l.director.Health(l.core.now), Failovers: maps.Clone(state.Failovers)}
 	view.Clocks, view.Attendance = l.keeper.Status(l.core.now, state.Map), l.director.Attendance(l.core.now)
 	view.Doubts, view.Newcomers, view.Lowering = l.director.Doubts(), state.NewNodes(), state.Lowering
-	view.Time, view.PeerTrouble = l.keeper.Anchor().TimeAt(l.core.now), l.director.PeerTrouble()
+	view.Time, view.PeerTrouble, view.ReadyTo = l.keeper.Anchor().TimeAt(l.core.now), l.director.PeerTrouble(), l.director.ReadyTo()
 	if request.Detail {
 		view.Laggards = state.Laggards()
 		view.Goals, view.Outlook = slices.Clone(state.Goals), l.director.Outlook()

@@ -146,6 +146,8 @@ type View struct {
 	// Time is the cluster's in Unix milliseconds, or zero. PeerTrouble is as [failover.Director.PeerTrouble] has it.
 	Time        int64  `cbor:",omitempty"`
 	PeerTrouble string `cbor:",omitempty"`
+	// ReadyTo is [failover.Director.ReadyTo].
+	ReadyTo int64 `cbor:",omitempty"`
 	// Halted is why the controllers change nothing, if that is so.
 	Halted string `cbor:",omitempty"`
 }

@@ -100,6 +100,25 @@ func (d *Director) PeerTrouble() string {
 	return ""
 }
 
+// ReadyTo returns the time up to which every partition of a standby has been applied, by a replica that holds the instant.
+func (d *Director) ReadyTo() int64 {
+	standby := &d.state.Map.Standby
+	if standby.Role != clustermap.Follows || standby.Instant == nil {
+		return 0
+	}
+	all := standby.Instant.Time
+	for _, p := range d.state.Map.Partitions {
+		var best int64
+		for _, replica := range p.Replicas {
+			if h := d.holderOf(p, replica); h != nil && !replica.Discard && h.keepsUp(standby.Instant) {
+				best = max(best, h.ReadyTo)
+			}
+		}
+		all = min(all, best)
+	}
+	return all
+}
+
 func (d *Director) hearHoldings(report *control.Report) {
 	if len(report.Holdings) == 0 || report.Have < d.state.Map.Standby.Began {
 		return

@@ -290,7 +290,7 @@ func (e *edit) promote(order *Promote, unixSeconds int64) error {
 
 // goOnFromInstant is a forced recovery of every partition, with the instant as its floor (S5).
 func (e *edit) goOnFromInstant(unixSeconds int64) error {
-	source := cmp.Or(e.Map.Standby.Source, &clustermap.Source{Clock: e.Map.LoggedClock()}) // it has just handed over, and its data is its own
+	source := cmp.Or(e.Map.Standby.Source, &clustermap.Source{Clock: e.Map.LoggedClock(), Hold: e.Map.ResendHold()}) // it has just handed over, and its data is its own
 	generation := max(source.Generation, e.Map.Generation()) + 1
 	if generation > clustermap.MaxGeneration {
 		return fmt.Errorf("generation %d is above the last one, %d", generation, clustermap.MaxGeneration)
@@ -298,6 +298,9 @@ func (e *edit) goOnFromInstant(unixSeconds int64) error {
 	standby := e.takeRole(clustermap.Promoting)
 	standby.Term++
 	standby.Promotion = clustermap.Promotion{Instant: standby.Instant.Time, At: unixSeconds * 1000, Generation: generation, Stepped: source.Clock.Stepped - e.Map.Clock.Stepped}
+	if standby.Instant.Time < source.Hold.Until {
+		standby.Promotion.Earlier = source.Hold
+	}
 	standby.Source, standby.Horizon = nil, nil
 	dated := date(unixSeconds)
 	for i, end := range standby.Instant.Ends {

@@ -357,3 +357,35 @@ func TestASwitchCannotEndOnceItsSourceHasTakenItsPlaceBack(t *testing.T) {
 		t.Errorf("both serve, and each takes itself to be alone: %v", err)
 	}
 }
+
+func TestResendsAreAwaitedAcrossASwitch(t *testing.T) {
+	source, heir := newPair(t)
+	heir.catchUp(source, 5)
+	heir.expectRole(heir.orderTwice(heir.promoteOrder(0)), clustermap.Promoting)
+	first := heir.state.Map.Settings().IDHold
+	for i, step := range []struct{ switchAt, heldAt int64 }{{first.Until - 2, 5}, {first.Until - 1, 5}, {first.Until, first.Until}} {
+		heir.standby().Role = clustermap.Serves
+		next := newStandby(t, clustermap.ClusterID(3+i), heir)
+		next.expectRole(next.orderTwice(heir.handOver(next, clustermap.Seq(step.switchAt))), clustermap.Promoting)
+		if hold := next.state.Map.Settings().IDHold; hold.At != step.heldAt || hold.Until < first.Until {
+			t.Errorf("after the hold %v, a switch at %d has %v", first, step.switchAt, hold)
+		}
+		heir = next
+	}
+}
+
+func TestAPartitionIsAsReadyAsItsBestHolderOfTheInstant(t *testing.T) {
+	source, standby := newPair(t)
+	standby.catchUp(source, 9)
+	for _, step := range []struct {
+		node               clustermap.NodeID
+		synced             clustermap.Seq
+		readyTo, wantedAll int64
+	}{{a, 9, 3, 3}, {c, 8, 8, 3}, {b, 9, 7, 7}} {
+		holding := syncedTo(step.synced)
+		holding.ReadyTo = step.readyTo
+		if standby.hold(step.node, holding); standby.director.ReadyTo() != step.wantedAll {
+			t.Errorf("after %+v, it is ready to %d", step, standby.director.ReadyTo())
+		}
+	}
+}

@@ -23,7 +23,7 @@ func SourceMapOf(m *clustermap.Map) *SourceMap {
 	settings.Nodes, settings.Partitions, settings.RollCall = nil, nil, nil
 	own := &m.Standby
 	settings.Users, settings.Standby = &m.Users, &clustermap.Standby{Role: own.Role, Term: own.Term, Peer: own.Peer, Seeds: own.Seeds, Untold: own.Untold}
-	routes := &clustermap.Source{Version: m.Version, Generation: m.Generation(), Clock: m.LoggedClock()}
+	routes := &clustermap.Source{Version: m.Version, Generation: m.Generation(), Clock: m.LoggedClock(), Hold: m.ResendHold()}
 	for _, node := range m.Nodes {
 		routes.PeerAddrs = append(routes.PeerAddrs, node.PeerAddr)
 	}

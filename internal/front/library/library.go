@@ -214,7 +214,7 @@ func asReply(err error) error {
 	if err == nil {
 		return nil
 	}
-	if code, _, _ := strings.Cut(err.Error(), " "); code == "ERR" || code == "OOM" {
+	if code, _, _ := strings.Cut(err.Error(), " "); code == "ERR" || code == "OOM" || clustermap.IsForAnotherCluster(err.Error()) {
 		return command.Error(err.Error())
 	}
 	return ErrShelfUnavailable

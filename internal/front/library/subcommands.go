@@ -188,7 +188,9 @@ func (l *Library) flush(ctx context.Context, args [][]byte) ([]byte, error) {
 	var err error
 	switch {
 	case len(args) == 0 || command.IsWord(args[0], "sync") || command.IsWord(args[0], "async"):
-		err = l.clearShelves(ctx)
+		if err = l.clearShelves(ctx); err != nil && clustermap.IsForAnotherCluster(err.Error()) {
+			return nil, asReply(err)
+		}
 	case !command.IsWord(args[0], onlyCaches):
 		return nil, errBadFlushOption
 	}

@@ -39,6 +39,10 @@ func (h *handler) runOnOwnPartitions(op *conn.Call, parsed *command.Command) {
 		op.Refuse(errNoMap)
 		return
 	}
+	if refusal := h.server.currentMap().Standby.Role.Refusal(); clustermap.IsForAnotherCluster(refusal) {
+		op.Refuse(refusal)
+		return
+	}
 	request, view := keyspace.NewRequest(parsed), h.server.currentView()
 	if h.conn.Session().ReadOnly() && h.role() == topology.Replica && parsed.Spec.Merge != command.MergeRandom {
 		h.walkAsReplica(op, parsed, view)

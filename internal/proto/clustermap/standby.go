@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"cmp"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/wire"
@@ -128,6 +129,8 @@ type Promotion struct {
 	Switched bool `cbor:"4,keyasint,omitempty"`
 	// Stepped is by how much the steps of the clock that the partitions had counted exceeded the cluster's own, in milliseconds.
 	Stepped int64 `cbor:"9,keyasint,omitempty"`
+	// Earlier is the source's [Map.ResendHold], if that still lasted at the instant.
+	Earlier IDHold `cbor:"5,keyasint,omitzero"`
 }
 
 // An IDHold stops the time by which request IDs age at a promotion's instant, until one retention after the order. However long
@@ -146,7 +149,15 @@ func (p Promotion) idHold(retention time.Duration) IDHold {
 	if p.Instant == 0 {
 		return IDHold{}
 	}
-	return IDHold{At: p.Instant, Until: max(p.At, p.Instant) + retention.Milliseconds()}
+	return IDHold{At: cmp.Or(p.Earlier.At, p.Instant), Until: max(p.At, p.Instant) + retention.Milliseconds()}
+}
+
+// ResendHold returns the hold under which the resends of the last disaster are awaited. A successor must keep to it too.
+func (m *Map) ResendHold() IDHold {
+	if promotion := m.Standby.Promotion; promotion.Switched {
+		return promotion.Earlier
+	}
+	return m.Standby.Promotion.idHold(m.IDRetention)
 }
 
 // LoggedClock is the Clock as partitions' logs name it. A promoted cluster keeps its own time, but
@@ -165,6 +176,8 @@ type Source struct {
 	Layout Stamp `cbor:"5,keyasint,omitzero"`
 	// Clock is its [Map.LoggedClock].
 	Clock Clock `cbor:"6,keyasint,omitzero"`
+	// Hold is its [Map.ResendHold].
+	Hold IDHold `cbor:"7,keyasint,omitzero"`
 	// PeerAddrs has that of the source's node n at index n-1.
 	PeerAddrs []string `cbor:"2,keyasint,omitempty"`
 	// Holders has the nodes of each partition's replicas, its leader or last primary first.

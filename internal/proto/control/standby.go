@@ -38,6 +38,8 @@ type Holding struct {
 	Lost bool `cbor:"5,keyasint,omitempty"`
 	// Discarded says that it has done as [clustermap.Replica.Discard] asks, durably.
 	Discarded bool `cbor:"6,keyasint,omitempty"`
+	// ReadyTo is the time of the last instant that it has applied, with its data in memory. A promotion waits while it applies the rest.
+	ReadyTo int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Holds reports whether the replica could go on from exactly this end of a cut.

@@ -21,6 +21,9 @@ type pulling struct {
 	matched clustermap.Seq
 	// lost says that the source's logs do not continue this one.
 	lost bool
+	// goal is the end of an instant that the replica is applying, and goalTime its time. readyTo is that of the last goal that it reached.
+	goal              clustermap.Seq
+	goalTime, readyTo int64
 }
 
 // A Need is what a replica wants from its source.
@@ -169,6 +172,7 @@ func (r *Replica) holding() control.Holding {
 		return holding
 	}
 	holding.Applied, _ = r.history.At(min(r.commit, r.synced))
+	holding.ReadyTo = r.readyTo()
 	for _, end := range r.history.Ends {
 		last, _ := r.history.At(min(end.Seq, r.synced))
 		if last.Epoch == end.Epoch && last.Seq > holding.Applied.Seq {
@@ -176,4 +180,19 @@ func (r *Replica) holding() control.Holding {
 		}
 	}
 	return holding
+}
+
+// readyTo keeps to one goal until that is reached, since a busy replica may never be seen to have applied the newest instant.
+func (r *Replica) readyTo() int64 {
+	pull, instant := &r.pull, r.host.clusterMap.Standby.Instant
+	if instant == nil || r.host.machine.Warming(r.id) {
+		return pull.readyTo
+	}
+	if r.applied >= pull.goal {
+		pull.readyTo, pull.goal, pull.goalTime = pull.goalTime, instant.Ends[r.id].Seq, instant.Time
+	}
+	if r.applied >= pull.goal {
+		pull.readyTo = pull.goalTime
+	}
+	return pull.readyTo
 }

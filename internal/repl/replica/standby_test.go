@@ -81,7 +81,7 @@ func (n *standbyNode) sync() {
 
 func (n *standbyNode) setInstant(end clustermap.Position) {
 	n.change(func(s *clustermap.Standby, _ *clustermap.Partition) {
-		s.Instant = &clustermap.Cut{Ends: clustermap.Ends{end}}
+		s.Instant = &clustermap.Cut{Time: int64(end.Seq), Ends: clustermap.Ends{end}}
 	})
 }
 
@@ -215,5 +215,28 @@ func TestOnlyAPrimaryThatHasYieldedIsInTheCutOfASwitch(t *testing.T) {
 	}
 	if setRole(clustermap.Serves); !r.Serving() || !r.MayPropose() {
 		t.Error("it does not serve once the switch is called off")
+	}
+}
+
+func TestStandbyIsReadyOnlyAsFarAsItHasApplied(t *testing.T) {
+	n := newStandbyNode(t)
+	n.pull(position(3, 10))
+	n.setInstant(position(3, 4))
+	r := n.host.Replica(0)
+	r.holding()
+	for _, end := range []clustermap.Seq{6, 8} { // and it is given no turn in which to apply them
+		n.layout.Version++
+		n.layout.Standby.Changed, n.layout.Standby.Instant = n.layout.Version, &clustermap.Cut{Time: int64(end), Ends: clustermap.Ends{position(3, end)}}
+		n.host.SetMap(new(n.layout))
+		if holding := r.holding(); holding.Applied.Seq != end || holding.ReadyTo != 4 {
+			t.Errorf("with entries left to apply, it says %+v", holding)
+		}
+	}
+	r.MarkApplied(6, 0)
+	if holding := r.holding(); holding.ReadyTo != 6 {
+		t.Errorf("one instant behind, it says %+v", holding)
+	}
+	if n.turn(); r.holding().ReadyTo != 8 {
+		t.Errorf("with all applied, it says %+v", r.holding())
 	}
 }

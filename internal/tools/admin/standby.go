@@ -73,7 +73,7 @@ func (c *Cluster) StandbyObstacle() string {
 	}
 	waiting := slices.DeleteFunc(slices.Clone(c.Partitions), c.works)
 	if len(waiting) == 0 {
-		return "its replicas are catching up"
+		return "its replicas have yet to catch up"
 	}
 	return explain(fmt.Sprintf("%d of %d partitions are being copied", len(waiting), len(c.Partitions)), c.Names(c.Lagging(waiting[0])))
 }

@@ -41,7 +41,7 @@ func Promote(ctx context.Context, o Options, acceptLoss bool) (*admin.Cluster, e
 	s := switchover{client: client, source: admin.NewClient(own.Standby.Seeds, o.Credentials), own: own, patience: switchPatience, progress: o.Progress}
 	defer s.source.Close()
 	if acceptLoss {
-		s.patience = lossPatience
+		s.patience, s.acceptsLoss = lossPatience, true
 	}
 	yield, err := s.takeOver(ctx)
 	switch {
@@ -65,6 +65,8 @@ type switchover struct {
 	own      *admin.Cluster
 	patience time.Duration
 	progress admin.Progress
+	// acceptsLoss says that the standby will be promoted even if the switch fails.
+	acceptsLoss bool
 	// mayHaveStopped says that the source has been told to yield.
 	mayHaveStopped bool
 }
@@ -134,12 +136,16 @@ func (s *switchover) await(ctx context.Context, what string, willDo func(*cluste
 	return err
 }
 
-// awaitShortLag returns the source once all of it serves, and the standby is close behind by the source's clock.
+// awaitShortLag returns the source once all of it serves, and the standby has applied all but the last moments, by the source's clock.
 func (s *switchover) awaitShortLag(ctx context.Context) (source *admin.Cluster, err error) {
 	var lookErr error
 	err = s.await(ctx, "to be close behind a source that serves", func(instant *clustermap.Cut) bool {
+		reached := s.own.View.ReadyTo
+		if s.acceptsLoss { // a long pause is better than a loss
+			reached = instant.Time
+		}
 		source, lookErr = s.source.Glance(ctx)
-		return lookErr != nil || source.Standby.Role != clustermap.Promoting && source.Unserved() == "" && source.View.Time-instant.Time <= switchLag.Milliseconds()
+		return lookErr != nil || source.Standby.Role != clustermap.Promoting && source.Unserved() == "" && source.View.Time-reached <= switchLag.Milliseconds()
 	})
 	return source, errors.Join(err, lookErr)
 }
