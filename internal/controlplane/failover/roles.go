@@ -235,12 +235,22 @@ func (e *edit) handOverCluster(order *Follow) error {
 		return nil
 	case own.Role != clustermap.Yielding || own.Changed != order.Last.Yield:
 		return ErrRoleChanged
+	case !isLastCut(e.Map, order.Last):
+		return errors.New("a partition of the source has failed over since its last cut")
 	}
 	e.beginFollowing(order.Source.Settings.Cluster)
 	standby := e.changeStandby()
 	standby.Instant, standby.Seeds = order.Last, order.Seeds
 	standby.Term++
 	return nil
+}
+
+// isLastCut reports whether a source that yields has logged nothing since a cut. A failover logs a marker, which no successor would have,
+// so that the source would have to copy that partition anew.
+func isLastCut(m *clustermap.Map, cut *clustermap.Cut) bool {
+	return !slices.ContainsFunc(m.Partitions, func(p *clustermap.Partition) bool {
+		return p.Phase != clustermap.Active || p.Epoch != cut.Ends[p.ID].Epoch
+	})
 }
 
 // replace succeeds only if the cluster gives way to this successor, since that one then takes itself to be alone.

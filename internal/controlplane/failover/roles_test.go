@@ -331,7 +331,7 @@ func TestAnOldSourceIsToldByWhicheverClusterServes(t *testing.T) {
 	old, heir := newPair(t)
 	heir.catchUp(old, 5)
 	heir.expectRole(heir.orderTwice(heir.promoteOrder(0)), clustermap.Promoting)
-	heir.standby().Role = clustermap.Serves
+	heir.skipPromotion()
 	next := newStandby(t, 3, heir)
 	next.catchUp(heir, 6)
 
@@ -364,7 +364,7 @@ func TestResendsAreAwaitedAcrossASwitch(t *testing.T) {
 	heir.expectRole(heir.orderTwice(heir.promoteOrder(0)), clustermap.Promoting)
 	first := heir.state.Map.Settings().IDHold
 	for i, step := range []struct{ switchAt, heldAt int64 }{{first.Until - 2, 5}, {first.Until - 1, 5}, {first.Until, first.Until}} {
-		heir.standby().Role = clustermap.Serves
+		heir.skipPromotion()
 		next := newStandby(t, clustermap.ClusterID(3+i), heir)
 		next.expectRole(next.orderTwice(heir.handOver(next, clustermap.Seq(step.switchAt))), clustermap.Promoting)
 		if hold := next.state.Map.Settings().IDHold; hold.At != step.heldAt || hold.Until < first.Until {
@@ -387,5 +387,24 @@ func TestAPartitionIsAsReadyAsItsBestHolderOfTheInstant(t *testing.T) {
 		if standby.hold(step.node, holding); standby.director.ReadyTo() != step.wantedAll {
 			t.Errorf("after %+v, it is ready to %d", step, standby.director.ReadyTo())
 		}
+	}
+}
+
+// skipPromotion has a promoted cluster serve, in the epoch that the scripted cuts name.
+func (s *script) skipPromotion() {
+	s.standby().Role = clustermap.Serves
+	clear(s.state.Failovers)
+	for _, p := range s.state.Map.Partitions {
+		p.Phase, p.Epoch = clustermap.Active, 1
+	}
+}
+
+func TestASourceHandsOverOnlyAtTheEndOfItsLogs(t *testing.T) {
+	source, standby := newPair(t)
+	source.expectRole(source.orderTwice(source.yieldOrder(standby)), clustermap.Yielding)
+	standby.catchUp(source, 6)
+	source.mustOrder(Order{Deposals: []Deposal{{Epoch: 1}}})
+	if err := source.orderTwice(source.handOverOrder(standby)); err == nil || source.standby().Role != clustermap.Yielding {
+		t.Errorf("it has handed over at a cut from before a failover (%v)", err)
 	}
 }

@@ -186,10 +186,16 @@ func (s *season) awaitPlay(r *region) {
 	r.await("the season goes on", func() bool { return s.played.Load() >= goal })
 }
 
-// send gives up only if there is no region.
+// send gives up only if there is no region. An attempt has no time limit, which on a slow machine could cut every one short.
 func (s *season) send(server, number int, id string) {
 	for current := s.region.Load(); current != nil && s.t.Context().Err() == nil; current = s.region.Load() {
-		ctx, cancel := context.WithTimeout(s.t.Context(), 2*time.Second)
+		ctx, cancel := context.WithCancel(s.t.Context())
+		go func() {
+			defer cancel()
+			for ctx.Err() == nil && s.region.Load() == current {
+				time.Sleep(20 * time.Millisecond)
+			}
+		}()
 		var err error
 		once := current.Once(id)
 		if number%2 == 0 {

@@ -27,8 +27,8 @@ type Options struct {
 }
 
 // fetch returns a cluster that has been created, and whose controllers know the orders.
-func fetch(ctx context.Context, look func(context.Context) (*admin.Cluster, error)) (*admin.Cluster, error) {
-	cluster, err := look(ctx)
+func fetch(ctx context.Context, client *admin.Client) (*admin.Cluster, error) {
+	cluster, err := client.Fetch(ctx)
 	switch {
 	case err != nil:
 		return nil, err
@@ -49,11 +49,11 @@ func Follow(ctx context.Context, o Options, seeds []string) (*admin.Cluster, err
 	client, sourceClient := admin.NewClient(o.Controllers, o.Credentials), admin.NewClient(seeds, o.Credentials)
 	defer client.Close()
 	defer sourceClient.Close()
-	own, err := fetch(ctx, client.Fetch)
+	own, err := fetch(ctx, client)
 	if err != nil {
 		return nil, err
 	}
-	source, err := fetch(ctx, sourceClient.Glance)
+	source, err := fetch(ctx, sourceClient)
 	if err != nil {
 		return nil, fmt.Errorf("the source at %s: %w", strings.Join(seeds, ","), err)
 	}
@@ -108,7 +108,7 @@ func checkMemory(own, source *clustermap.Map) error {
 func Forget(ctx context.Context, o Options) (was clustermap.Standby, err error) {
 	client := admin.NewClient(o.Controllers, o.Credentials)
 	defer client.Close()
-	own, err := fetch(ctx, client.Fetch)
+	own, err := fetch(ctx, client)
 	if err != nil {
 		return was, err
 	}

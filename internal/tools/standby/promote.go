@@ -25,7 +25,7 @@ const (
 func Promote(ctx context.Context, o Options, acceptLoss bool) (*admin.Cluster, error) {
 	client := admin.NewClient(o.Controllers, o.Credentials)
 	defer client.Close()
-	own, err := fetch(ctx, client.Fetch)
+	own, err := fetch(ctx, client)
 	if err != nil {
 		return nil, err
 	}
@@ -73,9 +73,7 @@ type switchover struct {
 
 // takeOver returns, once the source follows the standby, the Yield of its last cut.
 func (s *switchover) takeOver(ctx context.Context) (clustermap.Version, error) {
-	glancing, cancel := context.WithTimeout(ctx, s.patience)
-	source, err := fetch(glancing, s.source.Glance)
-	cancel()
+	source, err := s.look(ctx)
 	own := s.own.Standby
 	switch {
 	case err != nil:
@@ -97,23 +95,42 @@ func (s *switchover) takeOver(ctx context.Context) (clustermap.Version, error) {
 		return 0, err
 	}
 	s.progress("the source has stopped its writes")
-	if err := s.await(ctx, "for the source's last writes", func(instant *clustermap.Cut) bool { return instant.Yield == source.Standby.Changed }); err != nil {
-		return 0, err
-	}
-	last := s.own.Standby.Instant
-	if _, err := s.order(ctx, failover.StandbyOrder{Follow: &failover.Follow{Source: failover.SourceMapOf(s.own.Map), Seeds: s.own.Controllers, Last: last}}); err != nil {
+	if err := s.handOver(ctx, source.Standby.Changed); err != nil {
 		return 0, err
 	}
 	s.progress("the source has become the standby")
-	return last.Yield, nil
+	return source.Standby.Changed, nil
 }
 
+// handOver has a source that yields follow the standby, from its last cut on. A failover there makes that a later one.
+func (s *switchover) handOver(ctx context.Context, yield clustermap.Version) error {
+	var refusedAt int64
+	for deadline := time.Now().Add(s.patience); ; refusedAt = s.own.Standby.Instant.Time {
+		if err := s.await(ctx, "for the source's last writes", func(instant *clustermap.Cut) bool { return instant.Yield == yield && instant.Time > refusedAt }); err != nil {
+			return err
+		}
+		last := s.own.Standby.Instant
+		source, err := s.order(ctx, failover.StandbyOrder{Follow: &failover.Follow{Source: failover.SourceMapOf(s.own.Map), Seeds: s.own.Controllers, Last: last}})
+		if err == nil || source == nil || source.Standby.Changed != yield || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// look returns the source. It waits out an election there, and controllers that are slow to answer.
+func (s *switchover) look(ctx context.Context) (*admin.Cluster, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.patience)
+	defer cancel()
+	return fetch(ctx, s.source)
+}
+
+// order returns the source with a refusal too.
 func (s *switchover) order(ctx context.Context, order failover.StandbyOrder) (*admin.Cluster, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()
 	source, err := submit(ctx, s.source, order)
 	if err != nil {
-		return nil, fmt.Errorf("the source can't hand over: %w", err)
+		return source, fmt.Errorf("the source can't hand over: %w", err)
 	}
 	return source, nil
 }
@@ -144,7 +161,7 @@ func (s *switchover) awaitShortLag(ctx context.Context) (source *admin.Cluster, 
 		if s.acceptsLoss { // a long pause is better than a loss
 			reached = instant.Time
 		}
-		source, lookErr = s.source.Glance(ctx)
+		source, lookErr = s.look(ctx)
 		return lookErr != nil || source.Standby.Role != clustermap.Promoting && source.Unserved() == "" && source.View.Time-reached <= switchLag.Milliseconds()
 	})
 	return source, errors.Join(err, lookErr)
@@ -158,7 +175,7 @@ func (s *switchover) callOff(ctx context.Context, reason error) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.patience)
 	defer cancel()
-	source, err := s.source.Glance(ctx)
+	source, err := s.look(ctx)
 	if err == nil && source.Standby.Role == clustermap.Yielding && source.Standby.Peer == s.own.Cluster {
 		source, err = submit(ctx, s.source, failover.StandbyOrder{Forget: &failover.Forget{Began: source.Standby.Began}})
 	}
