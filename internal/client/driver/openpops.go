@@ -3,11 +3,8 @@ package driver
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
-
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // The reply of a pop may be the only copy of its element, and a caller who gets an error rarely asks again. So a pop that has been sent
@@ -44,11 +41,7 @@ func (q *partitionQueue) endCancelled(r *request, now instant) {
 			q.abandon(r)
 		}
 	}
-	cause := r.ctx.Err()
-	if last := q.lastError; last != nil && clustermap.IsForAnotherCluster(last.Error()) {
-		cause = fmt.Errorf("%w (last error: %w)", cause, last)
-	}
-	q.giveUp(r, cause, errOutOfTurn)
+	q.giveUp(r, r.ctx.Err(), errOutOfTurn)
 }
 
 // whileOpen runs a blocking pop with a context that Close ends too, and has Close wait for it.

@@ -2,13 +2,11 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"strconv"
 	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/library"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/script"
 )
@@ -18,10 +16,8 @@ func newLibrary(cluster *driver.Client) *library.Library {
 		Cache:  new(script.Cache),
 		Dating: cluster.Dating,
 		Do: func(ctx context.Context, args ...[]byte) (resp.Value, error) {
-			reply, err := cluster.Do(ctx, args)
-			if refusal, is := errors.AsType[driver.Error](err); is && clustermap.IsForAnotherCluster(string(refusal)) && !errors.Is(err, driver.ErrUnknown) {
-				return resp.Value{}, refusal
-			} else if err != nil {
+			reply, err := cluster.Do(driver.WithoutAwaitingPromotion(ctx), args)
+			if err != nil {
 				return resp.Value{}, err
 			}
 			return resp.ParseValue(reply)
