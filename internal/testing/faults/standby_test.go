@@ -89,14 +89,19 @@ func (r *region) expectRefusal(why string) {
 	r.t.Helper()
 	for _, node := range r.Nodes {
 		for _, command := range [][]string{{"ZCARD", board}, {"SET", "stray", "1"}, {"PUBLISH", "news", "1"}} {
-			testcluster.Eventually(r.t, func() error {
-				if reply, err := ask(node, time.Second, command...); err != nil || reply.Kind != resp.Error || !strings.Contains(string(reply.Bytes), why) {
-					return fmt.Errorf("%s answers %q with %s (%v)", node.Name, command, reply, err) //nolint:errorlint // It may be nil.
-				}
-				return nil
-			})
+			r.awaitRefusal(node, why, command...)
 		}
 	}
+}
+
+func (r *region) awaitRefusal(at *process, why string, command ...string) {
+	r.t.Helper()
+	testcluster.Eventually(r.t, func() error {
+		if reply, err := ask(at, testcluster.Patience, command...); err != nil || reply.Kind != resp.Error || !strings.Contains(string(reply.Bytes), why) {
+			return fmt.Errorf("%s answers %q with %s (%v)", at.Name, command, reply, err) //nolint:errorlint // It may be nil.
+		}
+		return nil
+	})
 }
 
 var digestLine = regexp.MustCompile(`took a digest.* partition=(\d+) position=(\S+) digest=(\d+)`)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"lanternfall.example/tallow/internal/controlplane/failover"
@@ -66,18 +65,11 @@ func TestWrongOrdersLoseNothingAndAnInterruptedSwitchResumes(t *testing.T) {
 	west.expectError("is no standby", "standby", "promote", "--accept-data-loss")
 	west.expect(":1", "DEL", "own")
 	west.follow(east)
-	west.expectRefusal("is a standby")
-	var asking sync.WaitGroup
 	for _, at := range append(slices.Clone(west.Nodes), west.AddGateway()) {
 		for _, command := range [][]string{{"SCAN", "0"}, {"SCRIPT", "LOAD", "return 1"}, {"SCRIPT", "FLUSH"}} {
-			asking.Go(func() {
-				if reply, err := ask(at, testcluster.Patience, command...); !strings.HasPrefix(string(reply.Bytes), "CLUSTERDOWN") || !strings.Contains(string(reply.Bytes), "is a standby") {
-					t.Errorf("%s answers %q with %s (%v)", at.Name, command, reply, err)
-				}
-			})
+			west.awaitRefusal(at, "is a standby", command...)
 		}
 	}
-	asking.Wait()
 	east.expectError(`its role is "follows"`, "standby", "follow", west.ControllerList())
 
 	east.yieldTo(west)
