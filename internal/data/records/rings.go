@@ -130,7 +130,18 @@ func (p *Partition) Ring(g Generation, version changes.Version) *changes.Ring {
 	if r == nil {
 		r = new(residentSet)
 	}
+	r.notePulled()
+	return r.ringFrom(version)
+}
+
+// ExpectPulls gives a sorted set that is in memory the ring that a pull would. It may be called amid changes that are not committed.
+func (p *Partition) ExpectPulls(g Generation) {
+	if r := p.findSortedSet(g); r != nil {
+		r.notePulled()
+	}
+}
+
+func (r *residentSet) notePulled() {
 	r.isPulled = true
 	r.growRing(leastPulledRingBytes)
-	return r.ringFrom(version)
 }

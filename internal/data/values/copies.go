@@ -20,9 +20,13 @@ func (k *Key) noteSavedSet() {
 }
 
 // Mark returns the pull that has no changes, which is alike at all replicas.
+// Each then keeps a ring, however small the set, since a read that an update has passed needs it if that replica takes over.
 func (k *Key) Mark() changes.Pull {
 	if k.exists() && k.kind != TypeSortedSet {
 		return changes.Pull{Kind: changes.Marked}
+	}
+	if k.spread() {
+		k.tx.partition.ExpectPulls(k.generation)
 	}
 	return changes.Pull{Kind: changes.Marked, Latest: k.version, State: changes.State{
 		Version: k.version, Members: int64(k.count), NameBytes: k.size - int64(k.count)*records.ScoreBytes, Level: k.tx.Settings().Level,

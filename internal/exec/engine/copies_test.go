@@ -110,6 +110,25 @@ func TestBackupHasThePrimarysRing(t *testing.T) {
 	}
 }
 
+// Only pulls give a small set a ring, and a backup gets none. But reads that updates have passed need its ring after a failover.
+func TestMarksGiveABackupTheRingOfASmallSet(t *testing.T) {
+	primary, backup := newNode(t, engine.Options{}), newNode(t, engine.Options{})
+	primary.addPlayers("b", 2000)
+	var cursors []changes.Version
+	for i := range 20 {
+		cursors = append(cursors, primary.pull("b", 0).Version)
+		primary.call("ONCE", fmt.Sprint(primary.now, "-", i), "ZCHANGES", "b", strconv.FormatUint(cursors[i], 10), "0")
+		primary.do("ZINCRBY b 1 " + playerName(i%7))
+	}
+	backup.applyInBundles(primary.log, nil)
+	for _, cursor := range cursors {
+		got, want := backup.pull("b", cursor), primary.pull("b", cursor)
+		if got.Kind != changes.Present || got.State != want.State || string(got.List) != string(want.List) {
+			t.Fatalf("the backup gives %+v, and the primary %+v", got, want)
+		}
+	}
+}
+
 func TestMarkGivesChangesOnceAndItsVersionAgain(t *testing.T) {
 	n := newNode(t, engine.Options{})
 	n.addPlayers("b", 2000)
