@@ -107,6 +107,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 
 // joinsRun refuses a usual command that follows a refusal for overload, by its name and key alone. It reports whether it did.
 // Clients send each one several times, so at four times the limit there are a dozen for each that is served.
+// One of several keys is not usual, since its refusal must hold back the commands to all their partitions.
 func (c *Conn) joinsRun(args [][]byte) bool {
 	const unusual = command.Local | command.Wrapper | command.PerPartition | command.CarriesStep | command.FeedsCopies | command.Publishes
 	hasID := len(args) > 2 && command.IsWord(args[0], "once")
@@ -114,7 +115,7 @@ func (c *Conn) joinsRun(args [][]byte) bool {
 		args = args[2:]
 	}
 	spec := command.Lookup(args[0])
-	if spec == nil || spec.Is(unusual) || spec.Keys.First != 1 || len(args) < 2 || spec.Is(command.Write) && !hasID {
+	if spec == nil || spec.Is(unusual) || !spec.Keys.IsOnlyFirst() || len(args) < 2 || spec.Is(command.Write) && !hasID {
 		return false
 	}
 	return !c.session.Transaction.Open() && !c.session.NeedsCheck() && c.doubtWait == nil && c.JoinRun(spec, args[1])

@@ -47,6 +47,18 @@ func TestCommandsThatJoinARunOfRefusalsAreCountedAndHoldBackAPush(t *testing.T) 
 	})
 }
 
+// At a gateway or edge, its refusal must hold back the commands to all its partitions, and the run's is for one.
+func TestACommandOfSeveralKeysJoinsNoRunOfRefusals(t *testing.T) {
+	inEveryVariant(t, conn.Config{}, func(_ *testing.T, f *fixture) {
+		f.backend.full[partitionOf("b")].Store(true)
+		for _, several := range []string{"MGET b c", once("RENAME b c"), once("ZUNIONSTORE b 1 c")} {
+			c := f.dial()
+			c.send(once("SET b 1"), several)
+			c.expect(refusal, "-CROSSSLOT")
+		}
+	})
+}
+
 // A resting connection is not read between visits, so a refusal could otherwise leave while the next write lies unread.
 func TestAWriteThatLayUnreadDoesNotPassARefusal(t *testing.T) {
 	if runtime.GOOS != "linux" {

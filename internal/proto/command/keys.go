@@ -43,6 +43,9 @@ func (e Error) naming(name string) Error { return Error(strings.Replace(string(e
 // Movable reports whether First, Last and Step alone do not find every key.
 func (p *KeyPositions) Movable() bool { return p.CountAt != 0 || p.find != nil }
 
+// IsOnlyFirst reports whether the first argument is the one key.
+func (p *KeyPositions) IsOnlyFirst() bool { return p.First == 1 && p.Last == 1 && !p.Movable() }
+
 // The positions that several families use.
 var (
 	noKeys      = KeyPositions{}
