@@ -306,9 +306,12 @@ func (f *Follower[R]) Abandon(ticket changes.Ticket) {
 	}
 }
 
-// Expire appends the reads that have run out of Patience, which must be handed back. One that a write has passed stays.
+// Expire appends the reads that have run out of Patience, which must be handed back. One that a write has passed stays until it is given up.
 func (f *Follower[R]) Expire(now time.Duration, work []Batch[R]) []Batch[R] {
 	return f.release(work, func(h held[R]) bool {
+		if h.arrivedAt < h.place.wantedFrom {
+			return true
+		}
 		return f.isOverdue(now-h.arrivedAt, now) && (h.writes == h.place.writes || broken.Rule("F9 a read that a write has passed runs out of patience"))
 	})
 }

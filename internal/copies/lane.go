@@ -94,13 +94,6 @@ func (l *Lane[C]) HoldsAny() bool {
 	return !l.isClear() || len(l.back) > 0
 }
 
-// HoldsWrites reports whether one of those is a write.
-func (l *Lane[C]) HoldsWrites() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.held[Write] > 0
-}
-
 // Enter seats the connection's next command, for which Finish or HandBack must follow. If it is not taken, that is HandBack, at once.
 func (l *Lane[C]) Enter(kind Kind) (_ Seat, isTaken bool) {
 	l.mutex.Lock()

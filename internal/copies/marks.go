@@ -21,7 +21,12 @@ type Place struct {
 	writes, wroteBehind uint64
 	// awaits is the number of the mark that covers its latest read, or will.
 	awaits uint64
+	// The reads that arrived before wantedFrom have been given up.
+	wantedFrom time.Duration
 }
+
+// GiveUp has Expire hand back all the reads that have arrived so far.
+func (p *Place) GiveUp(now time.Duration) { p.wantedFrom = now }
 
 // A stream is the one that carries a Follower's marks and its connections' writes to the primary, in order.
 // If any of those fails, other than for a write's own reasons, all behind it are refused or end in doubt.

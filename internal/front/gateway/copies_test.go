@@ -2,16 +2,20 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/keeper"
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/testing/testcluster"
@@ -77,6 +81,19 @@ func (u *user) fillBoard(key string, members int) {
 		}
 		u.script(strings.Join(command, " ") + " => :...")
 	}
+}
+
+// A gatedConn holds back what it has read for as long as its gate is locked.
+type gatedConn struct {
+	net.Conn
+	gate *sync.RWMutex
+}
+
+func (c gatedConn) Read(into []byte) (int, error) {
+	size, err := c.Conn.Read(into)
+	c.gate.RLock()
+	defer c.gate.RUnlock()
+	return size, err
 }
 
 var boardReads = []string{
@@ -225,6 +242,44 @@ func TestCopies(t *testing.T) {
 			if replaces {
 				other.read()
 				replaced, marks = replaced+1, g.count("copy_marks_total")
+			}
+		}
+	})
+
+	t.Run("end only the updates of a pipeline that times out", func(t *testing.T) {
+		t.Parallel()
+		var gate sync.RWMutex
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			socket, err := new(net.Dialer).DialContext(ctx, network, address)
+			return gatedConn{socket, &gate}, err
+		}
+		g := &copyingGateway{t: t}
+		g.address, _ = startObserved(t, Config{
+			Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: time.Hour, QuietAfter: time.Hour, Dial: dial}, CopyKeys: []string{"shared"},
+			Clients: conn.Config{PlainWriteTimeout: 200 * time.Millisecond}, Copies: keeper.Config{Memory: func() int64 { return room }},
+		}, func(running *gateway) { g.copier = running.copies })
+		connect(t, relaying.address).fillBoard("shared", 2500)
+		patient, hasty, ids := connect(t, g.address), connect(t, g.address), requestid.NewGenerator()
+		update := func(member string) string { return "ONCE " + ids.Next() + " ZINCRBY shared 1 " + member }
+		for score, shared := 1, 0; shared < 3 && !t.Failed(); score++ { // a starved gateway may keep the updates out of its stream
+			g.fromCopy(hasty, "ZCARD shared")
+			g.fromCopy(patient, "ZCARD shared")
+			marks, doubtful := g.count("copy_marks_total"), update("hasty")
+			gate.Lock()
+			patient.send("ZCARD shared", update("patient"), "ZSCORE shared patient")
+			hasty.send("ZCARD shared", doubtful, "SET {shared}plain 1")
+			ended := []string{hasty.read().String(), hasty.read().String(), hasty.read().String()}
+			gate.Unlock()
+			if ended[1][0] != '-' || ended[2][0] != '-' {
+				t.Errorf("without a word from the nodes, a pipeline gets %q", ended)
+			}
+			want := fmt.Sprintf(`"%d"`, score)
+			if got := []string{patient.read().String(), patient.read().String(), patient.read().String()}; got[0][0] != ':' || got[1] != want || got[2] != want {
+				t.Errorf("beside a pipeline that times out, another gets %q", got)
+			}
+			hasty.script(doubtful + " => " + want)
+			if g.count("copy_marks_total") > marks {
+				shared++
 			}
 		}
 	})

@@ -38,6 +38,7 @@ type lane struct {
 	copies.Lane[handedBack]
 	handler *handler
 	copy    *keeper.Copy
+	sent    keeper.Sent
 	readAt  time.Duration
 }
 
@@ -147,24 +148,24 @@ func (l *lane) submit(op *conn.Call, kind copies.Kind, pull *changes.Cursor) {
 	}
 }
 
-// expireAtCopy reports whether a call may still be at its copy. That hands back a read once it stands still for copies.Patience, unless an update has passed it.
+// expireAtCopy reports whether a call may still be at its copy. If so, that gives up all the connection's.
 func (h *handler) expireAtCopy(op *conn.Call) bool {
 	at := slices.IndexFunc(h.lanes, func(l *lane) bool { return wayOf(l.copy) == op.Way()&^1 })
 	if at < 0 || !h.lanes[at].HoldsAny() {
 		return false
 	}
-	if h.lanes[at].HoldsWrites() {
-		h.lanes[at].copy.Expire()
-	}
+	h.lanes[at].copy.GiveUp(h.lanes[at])
 	return true
 }
 
 func callOf(request *call.Request) *conn.Call { return request.Owner.(*conn.Call) }
 
-// Link implements keeper.Client, as do the next five.
+// Link implements keeper.Client, as do the next seven.
 func (l *lane) Link() *driver.Client { return l.handler.client }
 
 func (l *lane) Place() *copies.Place { return &l.Lane.Place }
+
+func (l *lane) Sent() *keeper.Sent { return &l.sent }
 
 func (l *lane) Answered(read keeper.Command) { l.drainIf(l.Finish(read.Seat)) }
 
@@ -179,16 +180,14 @@ func (l *lane) Forward(write keeper.Command, stream driver.Caller, done driver.R
 	decodeAnd(op, done, func(parsed *command.Command) { stream.Forward(context.Background(), done, parsed, op.Slot) })
 }
 
-func (l *lane) Wrote(write keeper.Command, reply driver.Reply, err error) (hasFailed bool) {
-	op, refusal, fate := callOf(write.Request), command.NotRefused, copies.Refused
-	if uncount(write, err == nil); err != nil {
-		refusal = asReply(err).Refusal()
-	}
-	switch refusal {
-	case command.NotRefused, command.Withheld:
+func (l *lane) Wrote(write keeper.Command, reply driver.Reply, err error) {
+	op, fate := callOf(write.Request), copies.Refused
+	if uncount(write, err == nil); !l.BreaksStream(err) {
 		l.drainIf(l.Finish(write.Seat))
 		op.Finish(scoreOrError(op.Reply.Body, reply, err))
-		return false
+		return
+	}
+	switch asReply(err).Refusal() {
 	case command.OutOfTurn, command.Overloaded: // perhaps for another's sake
 		fate = copies.Relay
 	case command.InDoubt:
@@ -196,7 +195,14 @@ func (l *lane) Wrote(write keeper.Command, reply driver.Reply, err error) (hasFa
 	default:
 	}
 	l.drainIf(l.Lane.HandBack(write.Seat, handedBack{op, err}, fate))
-	return true
+}
+
+func (*lane) BreaksStream(err error) bool {
+	if err == nil {
+		return false
+	}
+	refusal := asReply(err).Refusal()
+	return refusal != command.NotRefused && refusal != command.Withheld
 }
 
 func uncount(c keeper.Command, isServed bool) {

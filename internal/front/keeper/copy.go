@@ -20,8 +20,11 @@ type Client interface {
 	HandBack(command Command)
 	// Forward must send a write with a Caller.
 	Forward(write Command, stream driver.Caller, done driver.Receiver)
-	// Wrote takes its outcome. It reports whether that has broken the stream.
-	Wrote(write Command, reply driver.Reply, err error) (hasFailed bool)
+	// Wrote takes its outcome, and BreaksStream reports whether the driver gives up the rest of a stream at such a one.
+	Wrote(write Command, reply driver.Reply, err error)
+	BreaksStream(err error) bool
+	// Sent returns the same each time.
+	Sent() *Sent
 	// IsDiverted and Place are those of its [copies.Lane].
 	IsDiverted(seat copies.Seat) bool
 	Place() *copies.Place

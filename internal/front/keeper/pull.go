@@ -115,7 +115,7 @@ func (c *Copy) post(cursor changes.Cursor, isMark bool) {
 
 func (c *Copy) send(l *letter) {
 	if l.write != nil {
-		l.write.Client.Forward(l.write.Command, l.caller, l.write)
+		l.write.forward(l.caller)
 		return
 	}
 	cursor := l.cursor

@@ -1,12 +1,13 @@
 package keeper
 
 import (
-	"math"
+	"errors"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // A writer is the part of a Copy that sends its connections' updates, in one stream with its marks (F9). It is under the mutex.
@@ -44,7 +45,9 @@ func (c *Copy) write(write Command, now time.Duration) {
 	if hasMark {
 		c.post(mark, true)
 	}
-	c.outbox = append(c.outbox, letter{caller: c.nextInStream(), write: &sentWrite{c, write}})
+	sent := &sentWrite{copy: c, Command: write}
+	write.Client.Sent().add(sent)
+	c.outbox = append(c.outbox, letter{caller: c.nextInStream(), write: sent})
 }
 
 func (c *Copy) nextInStream() driver.Caller {
@@ -52,27 +55,60 @@ func (c *Copy) nextInStream() driver.Caller {
 	return c.stream.InTurn(c.turn)
 }
 
+// Sent has one connection's latest writes in the stream. It is under the copy's mutex, and the zero Sent is ready.
+type Sent struct{ writes []*sentWrite }
+
+func (s *Sent) add(w *sentWrite) {
+	if len(s.writes) == cap(s.writes) {
+		s.writes = slices.DeleteFunc(s.writes, func(w *sentWrite) bool { return w.stage.Load() == answered })
+		s.writes = slices.Grow(s.writes, len(s.writes)) // so that a deep pipeline is not searched for each write
+	}
+	s.writes = append(s.writes, w)
+}
+
 // A sentWrite implements driver.Receiver.
 type sentWrite struct {
 	copy *Copy
 	Command
+	stage atomic.Int32
+}
+
+// The stages of a sentWrite. Whoever makes it answered tells its client, after which its Request is no longer the copy's.
+const (
+	inOutbox = iota
+	forwarded
+	answered
+)
+
+func (w *sentWrite) forward(stream driver.Caller) {
+	w.Client.Forward(w.Command, stream, w)
+	w.stage.CompareAndSwap(inOutbox, forwarded)
 }
 
 func (w *sentWrite) Receive(reply driver.Reply, err error) {
-	c, hasFailed := w.copy, w.Client.Wrote(w.Command, reply, err)
-	now := c.keeper.now()
+	if w.stage.Swap(answered) != answered {
+		w.Client.Wrote(w.Command, reply, err)
+	}
+	c, now := w.copy, w.copy.keeper.now()
 	c.mutex.Lock()
-	c.follower.Wrote(hasFailed, now)
+	c.follower.Wrote(w.Client.BreaksStream(err), now)
 	c.pullAndUnlock(now)
 }
 
-// Expire ends the time of all that is in the stream, for a client that can wait no longer.
-func (c *Copy) Expire() {
+var errGivenUp = &driver.UnknownError{Cause: errors.New("its pipeline has timed out")}
+
+// GiveUp is for a client that can wait no longer. Its writes end in doubt, and its reads will be handed back.
+// Those writes stay in the stream, since to withdraw one would end the writes and reads of all other clients too.
+func (c *Copy) GiveUp(client Client) {
+	now := c.keeper.now()
 	c.mutex.Lock()
-	stream, hasPromised := c.stream, c.follower.HasPromised()
+	client.Place().GiveUp(now)
+	writes := slices.Clone(client.Sent().writes)
 	c.mutex.Unlock()
-	if hasPromised {
-		stream.ExpireTurns(clustermap.SlotOf(c.Key), math.MaxUint64)
+	for _, w := range writes {
+		if w.stage.CompareAndSwap(forwarded, answered) {
+			client.Wrote(w.Command, nil, errGivenUp)
+		}
 	}
 }
 
