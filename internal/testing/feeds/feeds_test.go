@@ -334,6 +334,7 @@ func TestToolsPassOverTheStreamsOfFeeds(t *testing.T) {
 	r.MustRun("feed", "create", "all", "--match", "*")
 	connect(t, valkey).expect("RPUSH jobs a", ":1")
 	r.MustRun("import", "--from", valkey, "--seeds", r.Nodes[0].Addr)
+	r.MustRun("import", "--from", valkey, "--seeds", r.Nodes[0].Addr, "--verify-only")
 	backup := filepath.Join(t.TempDir(), "backup")
 	r.MustRun("backup", backup)
 	if _, err := r.client.Multi(t.Context(), words("RENAME jobs moved")); err != nil { // which is across slots
