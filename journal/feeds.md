@@ -47,5 +47,5 @@ In a profile, capture took 2.4% of all nodes' samples, and the stream 5%. The st
 ## What went wrong
 
 - A restore refused every cluster with a feed, whose stream comes back at once after `FLUSHALL`. Its count now leaves streams out.
-- A first test found [a switch that lost timers](bugs/feed-lost-in-a-switch.md), [scratch keys in feeds](bugs/scratch-keys-in-feeds.md), [expiries that were never told](bugs/reap-over-the-limit.md) and [three faults of streams](bugs/feeds-streams.md).
+- A first test found [a switch that lost timers](bugs/feed-lost-in-a-switch.md), [scratch keys in feeds](bugs/scratch-keys-in-feeds.md), [expiries that were never told](bugs/reap-over-the-limit.md) and [four faults of streams](bugs/feeds-streams.md).
 - The sweep treated a key that awaits reaping like a locked one, and so started each step from the same old place.

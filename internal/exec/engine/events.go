@@ -190,9 +190,18 @@ func (x *execution) takeUpEvents() {
 	if len(next.Feeds) == 0 {
 		x.tx.EmptyOutbox()
 	}
+	var added []byte
+	for _, f := range next.Feeds {
+		if last.Feed(f.ID) == nil {
+			added = binary.AppendUvarint(added, f.ID)
+		}
+	}
 	if next.Revision != 0 && x.tx.Generation() > x.partition.Applied().Epoch.Generation() {
 		x.tx.StartEra()
 		x.addGap(next, feed.Recovered)
+	}
+	if added != nil {
+		x.tx.AddToOutbox(append(feed.StartChange(nil, x.entry.Time, added), feed.Start...))
 	}
 }
 

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,11 +45,13 @@ func (n *node) outbox() (batch feed.Batch, end uint64) {
 	}
 }
 
-// takeRecords empties the outbox.
+// takeRecords empties the outbox, and leaves out the starts of feeds.
 func (n *node) takeRecords() (records []resp.Value) {
 	batch, end := n.outbox()
 	for _, change := range batch.All() {
-		records = append(records, n.finish(&call.Reply{Body: feed.AppendFields(nil, change.Record)}))
+		if !bytes.Equal(change.Record, feed.Start) {
+			records = append(records, n.finish(&call.Reply{Body: feed.AppendFields(nil, change.Record)}))
+		}
 	}
 	n.apply(n.nextEntry(call.DeliveryPayload(end)), nil)
 	return records
@@ -361,6 +364,25 @@ func TestFeedThatIsMadeAgainStartsWithAGapEvenIfItWasEmpty(t *testing.T) {
 		n.runOwn(command.FeedPut, []byte(feedStream), []byte{3}, nil)
 	}
 	if got := n.streamed("-"); !slices.Equal(got, []string{`1 gap ["reset"] null`}) {
+		t.Fatalf("the stream has %q", got)
+	}
+}
+
+// A reader reloads its keys at the stream's gap. A partition that hears of the feed later has changed them unseen since.
+func TestFeedThatIsMadeAgainGetsAGapFromEachPartitionAsThatStarts(t *testing.T) {
+	t.Parallel()
+	source, home, again := newNode(t, engine.Options{}), newNode(t, engine.Options{}), feedOf("k")
+	again.Revision, again.Feeds[0].ID = 3, 3
+	home.setEvents(feedOf("k"))
+	home.put(feed.Batch{})
+	home.setEvents(again)
+	home.runOwn(command.FeedPut, []byte(feedStream), []byte{3}, nil)
+	source.do("INCR k")
+	source.setEvents(again)
+	source.do("INCR k")
+	batch, _ := source.outbox()
+	home.runOwn(command.FeedPut, []byte(feedStream), []byte{3}, batch.Bytes)
+	if got := home.streamed("-"); !slices.Equal(got, []string{`1 gap ["reset"] null`, `2 gap ["reset"] null`, `3 incr ["k"] 2`}) {
 		t.Fatalf("the stream has %q", got)
 	}
 }

@@ -1,6 +1,7 @@
 package handler
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -46,7 +47,8 @@ func putInFeed(c *run) {
 		w.add(c.readClock(), feed.Reset.Record().Append(nil))
 	}
 	for source, change := range (&feed.Batch{Bytes: c.args[3]}).All() {
-		if c.Tx.Step(1); inbox.Admit(source, change.End) {
+		isNeedless := inbox.Gaps == 0 && bytes.Equal(change.Record, feed.Start) // F6
+		if c.Tx.Step(1); !isNeedless && inbox.Admit(source, change.End) {
 			w.add(change.Time, change.Record)
 		}
 	}

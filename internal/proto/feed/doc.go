@@ -11,4 +11,6 @@
 //	    holds is sent in its old era, so a promotion loses none of that, and repeats none.
 //	F4  A stream that is not as its inbox left it gets a gap before anything else.
 //	F5  Trimming turns the newest record that it removes into a gap, which only a reader that is behind can meet.
+//	F6  Partitions take up a feed at different times, so each sends a gap as it does. A stream that has had no gap drops
+//	    those, since it is new. So the reader of a feed that was made again learns of all that it has missed.
 package feed

@@ -71,6 +71,9 @@ func (c Cause) Record() *Record {
 	return &Record{Op: Gap, Args: [][]byte{[]byte(c)}, Reply: resp.AppendNull(nil)}
 }
 
+// Start is the packed record with which each partition starts to feed a feed (F6).
+var Start = Reset.Record().Append(nil)
+
 // Append packs the record.
 func (r *Record) Append(dst []byte) []byte {
 	dst = wire.AppendUint(append(dst, RecordTag), uint64(r.Op), r.Version)
