@@ -113,15 +113,6 @@ func (s *Server) conns() (all []*Conn) {
 	return all
 }
 
-// HostShares returns each host's part of the open connections.
-func (s *Server) HostShares() map[string]float64 {
-	all, shares := s.conns(), map[string]float64{}
-	for _, c := range all {
-		shares[c.session.Host()] += 1 / float64(len(all))
-	}
-	return shares
-}
-
 // complain logs at a bounded rate, so that clients cannot fill the disk.
 func (s *Server) complain(message string, attributes ...any) {
 	s.complaints.Do(func() { s.config.Logger.Warn(message, attributes...) })

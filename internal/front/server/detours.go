@@ -4,11 +4,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -23,12 +23,8 @@ import (
 // the connections of one that has a large share of them are dealt the edges in turn. Either way a connection keeps
 // its edge until that closes, or another opens.
 
-const (
-	// hostsForEdge is how many hosts of equal size an edge must have for chance to spread them well enough.
-	hostsForEdge = 16
-	// hostsLife is how long a count of each host's connections is used.
-	hostsLife = 5 * time.Second
-)
+// hostsForEdge is how many hosts of equal size an edge must have for chance to spread them well enough.
+const hostsForEdge = 16
 
 // hotSlots are those of one map, as one node serves them.
 type hotSlots []hotSlot
@@ -63,9 +59,6 @@ type dealer struct {
 	// silent has the edges that do not answer this node, while the controllers can't say so.
 	silent []clustermap.NodeID
 	turns  map[clustermap.Slot]int
-	// shares has each host's part of the server's connections.
-	shares    map[string]float64
-	countedAt time.Time
 }
 
 // NoteOutOfReach says for which slots the node can't work as an edge at present, and which other edges it takes for dead.
@@ -102,17 +95,14 @@ func (s *Server) followHotSlots() {
 	s.hot.Store(&all)
 }
 
-// deal returns an edge for a host's connection. If it has a choice, that is not the one to avoid.
-func (s *Server) deal(hot *hotSlot, host string, avoid clustermap.NodeID) clustermap.NodeID {
+// deal returns an edge for a connection. If it has a choice, that is not the one to avoid.
+func (s *Server) deal(hot *hotSlot, client *session.Session, avoid clustermap.NodeID) clustermap.NodeID {
+	if client.HostShare()*hostsForEdge*float64(len(hot.open)) <= 1 {
+		return topology.RankEdges(hot.open, xxh3.HashString(client.Host()))[0]
+	}
 	d := &s.dealer
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if _, isKnown := d.shares[host]; time.Since(d.countedAt) >= hostsLife || !isKnown && len(d.shares) < hostsForEdge*len(hot.open) {
-		d.shares, d.countedAt = s.HostShares(), time.Now()
-	}
-	if d.shares[host]*hostsForEdge*float64(len(hot.open)) <= 1 {
-		return topology.RankEdges(hot.open, xxh3.HashString(host))[0]
-	}
 	if _, hasBegun := d.turns[hot.Slot]; !hasBegun { // so that the nodes don't all begin with the same edge
 		d.turns[hot.Slot] = rand.N(len(hot.open))
 	}
@@ -140,7 +130,7 @@ func (h *handler) seatFor(slot clustermap.Slot) *seat {
 func (h *handler) edgeFor(hot *hotSlot) clustermap.NodeID {
 	s := h.seatFor(hot.Slot)
 	if s.opened != hot.Opened || !slices.Contains(hot.open, s.Edge) {
-		s.Edge, s.opened = h.server.deal(hot, h.conn.Session().Host(), 0), hot.Opened
+		s.Edge, s.opened = h.server.deal(hot, h.conn.Session(), 0), hot.Opened
 	}
 	return s.Edge
 }
@@ -179,7 +169,7 @@ func (h *handler) detourFor(slot clustermap.Slot, relays bool) clustermap.NodeID
 	s := h.seatFor(slot)
 	mustMove := s.Edge == self && s.opened != hot.Opened
 	if s.Edge, s.opened = self, hot.Opened; mustMove {
-		if edge := h.server.deal(hot, h.conn.Session().Host(), self); edge != self {
+		if edge := h.server.deal(hot, h.conn.Session(), self); edge != self {
 			return edge
 		}
 	}
