@@ -93,6 +93,7 @@ The last search, of 50,000 seeds, passed.
 - No cut succeeds while a source partition lacks a primary.
 - A new leader of the standby's controllers takes no cuts until it has reached the source's.
 - Only the source's controllers are told of a promotion. Its nodes serve until those hear, and after a restart too.
+- Standbys of one source know nothing of each other, so [two can be promoted](bugs/two-successors.md) while it is away.
 - While a partition is copied anew, one replica alone holds the instant.
 - A folder put together from data of before `follow` and a log of after it would pass for the source's. The simulator does not make one.
 - A source that goes back to old folders is noticed only if a partition had changed its epoch or set since. Otherwise its logs merely part from the standby's, which copies them anew.
@@ -129,6 +130,11 @@ These ran on eight shared cores. The first has 80 ms between two network namespa
 | A promotion 45 s after the loss, with a retention of 20 s | Both resends counted once |
 | Ten switches under twelve workers that pop without IDs | 52,000 jobs, none lost or repeated |
 | Two pairs for 130 s each, which switched with a process killed, paused or wiped meanwhile, and lost their source every third time | Every score, wallet and digest exact |
+
+A later check had 80 ms between two network namespaces, 32 partitions, and 48 game servers that sent about 2,500 events a second, one in six a match across three slots.
+After each promotion the standby had to have a prefix of each server's events, with all that was acknowledged before the instant, and resends had to get their first replies.
+Over a million events were exact, through some 100 switches and losses with a fault in most. A sudden loss cost 0.5 to 1.3 s, and a quiet switch paused writes for about 1.1 s.
+It found [clusters that both served](bugs/two-successors.md), and [smaller faults](bugs/switch-faults.md).
 
 **A standby's log has no bound but its disk.** While a source partition lacks a primary, the others' entries pile up unapplied. A cramped node stops pulling, and can then reach no later cut until it has more room.
 Stopping sooner would only move that point, and giving the log up would trade a sound copy for a new one that may not fit either.
