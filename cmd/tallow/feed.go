@@ -14,6 +14,13 @@ type feedCommand struct {
 	Delete feedDeleteCommand `cmd:"" help:"Stop a feed, and delete its streams."`
 }
 
+func (feedCommand) Help() string {
+	return `Examples:
+
+  tallow feed create wallets --match 'wallet:*'
+  tallow feed delete wallets`
+}
+
 type feedCreateCommand struct {
 	Admin    adminFlags `embed:""`
 	Name     string     `arg:"" help:"Letters, digits, dashes and underscores."`
