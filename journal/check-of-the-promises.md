@@ -263,13 +263,15 @@ Three more bugs were found by reading: [a retried pop](bugs/retried-pop-found-no
 Connections at edges and gateways sent pipelines of up to 800 commands: updates with and without request IDs, ranks, scores, pages, blocks, and other keys of the partition. Each had a member of its own, so every reply was known exactly, and all reads of all members had to fit one order.
 Meanwhile the board was replaced by itself in five ways, a second board expired, and users lost their rights.
 
-Nine runs had 5,340,279 operations under 412 faults, and no wrong answer. One had five copies, one rolled from 0.4.0, and one drew 741,211 refusals for overload. Two put half of all keys, with their pops, `WATCH` and `RENAME`, in a partition whose edges came and went.
+Ten runs had 5,559,214 operations under 425 faults, and no wrong answer. One had five copies, one rolled from 0.4.0, and one drew 741,211 refusals for overload. Three put half of all keys, with their pops, `WATCH` and `RENAME`, in a partition whose edges came and went.
 
 | found | how |
 | --- | --- |
-| [A small board's lost reads](bugs/small-board-lost-reads.md) | 71 reads got `UNKNOWN` beside an acknowledged update in 255 faults before the fix, and none in 135 after it |
+| [A small board's lost reads](bugs/small-board-lost-reads.md) | 71 reads got `UNKNOWN` beside an acknowledged update in 255 faults before the fix, and none in 148 after it |
 | [One timeout for all](bugs/one-timeout-ended-a-shared-stream.md) | By reading |
 | [A refusal of several keys](bugs/refusal-of-several-keys.md) | By reading |
 
 go-redis, redis-py, ioredis and node-redis got exact replies through a gateway, and the first two in cluster mode as well, while edges were added and dropped.
 In cluster mode, ioredis and node-redis send commands that are not awaited one by one, and follow each `MOVED` alone. 43 of their 34,260 replies were out of order. The first came as an edge opened, which is the limit that `docs/leaderboards.md` gives. The others were not traced.
+
+With two partitions on a starved machine, some moves of the hot one took 27 to 41 s, while it served. In the one log that was read, that time passed before the handover began. That was not traced either.
