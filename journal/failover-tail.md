@@ -83,7 +83,7 @@ In the one run that gateways kept up, they hid the kill: no client sent anything
 A busy backup now starts its socket threads when it is to lead a partition with a hot key. These are two runs each, in turn, of the Go client at 100,000 updates a second, on a quiet machine with 2M members.
 The longest waits were 104 and 92 ms before, and **82 and 72** after. The gaps were 33 to 38 ms either way. The later build had other changes too, and the generator was over 1 ms late in one run of each.
 
-Why stock clients overloaded the primary is in [another page](logged-reads.md). No kill has been timed with them since.
+Why stock clients overloaded the primary is in [another page](logged-reads.md). One kill with them since had a gap of 43 ms, no refusal, and a longest wait of 163, which **misses the target**.
 
 ## What is left
 

@@ -1,7 +1,7 @@
 # Why stock clients overloaded a board that the Go client did not
 
 **Decision:** a logged read no longer takes a board's tree back to the core, a bundle is never undone for its time, and while the core is behind a hot key's read waits for its connection's writes.
-With stock clients, 100,000 updates and 50,000 reads a second now have a p99 of 30 ms where they had 207. **The highest rate at a p99 of 10 ms is still no more than about Valkey's.**
+With stock clients, 100,000 updates and 50,000 reads a second now have a p99 of 30 to 73 ms where they had 207. **The finale's highest rate at a p99 of 10 ms is still about Valkey's, and the event's about 1.5 times that.**
 
 ## The cause
 
@@ -53,6 +53,19 @@ These are single runs of 3 s on a quiet machine, with 2M members and 3,000 stock
 | | 270,000 | | 40 | |
 
 On a machine whose host withheld one or two cores, with 5M members, the finale on 8 cores had 8.2 at 60,000 and 111 at 80,000. Valkey had 8.3 at 40,000 and 12 at 55,000.
+
+With all the changes, and marks at the copies, these are from a third machine. Two figures are two runs, each beside Valkey's on other cores.
+
+| | Tallow, by thousands a second | Valkey 9.1 |
+| --- | --- | --- |
+| The finale on 8 cores | 60: 4.4, 9.7. 75: 19, 8.3. 90: 26, 11. 105: 29, 17 | 65: 6.8, 3.9. 80: 15, 12. 95: 16, 12 |
+| The finale on 22 cores | 90: 21. 150: 73, and 29 through four gateways | |
+| The event on 22 cores | 100: 5.9. 150: 11. 200: 18. 260: 117 | 100: 22. 125: 27. 150: 63 |
+
+The 73 is worse than the earlier 30. That may be the price of letting short peaks pass, or the machine.
+
+We also had the primary apply in steps of 250 µs, or a quarter of its backlog, so that no stage waits for a long turn. In one run each, the p99 went from 21 to 16 at 90,000, and from 73 to 62 at 150,000, where the median went from 7.9 to 2.8.
+Four pairs on a busy machine had worse tails. It was not kept, and is worth measuring again (`hasTimeToApply`).
 
 ## What stands in the way
 
