@@ -23,7 +23,7 @@ const (
 // piece a turn, at the client's pace, so that neither the core nor the other
 // connections wait for it.
 func (ln *Line) Flush() error {
-	if err := ln.sendBacklog(); err != nil {
+	if err := ln.SendBacklog(); err != nil {
 		return err
 	}
 	w := ln.worker
@@ -188,7 +188,8 @@ func (ln *Line) send(s buffers.Segment) error {
 	return nil
 }
 
-func (ln *Line) sendBacklog() error {
+// SendBacklog sends the output that the socket has refused so far, and no other.
+func (ln *Line) SendBacklog() error {
 	for !ln.backlog.IsEmpty() {
 		sent, err := ln.write(ln.backlog.Front())
 		if err != nil || !ln.backlog.Consume(sent) {

@@ -120,6 +120,8 @@ func (c *Conn) advance() {
 	sends := c.MaySend(c.heldBack) && !c.awaitsGap()
 	if c.state < orphaned && sends {
 		c.sendReplies()
+	} else if c.state < orphaned && c.pipe.IsDraining() && c.SendBacklog() != nil {
+		c.disconnect()
 	}
 	c.pipe.AfterSending()
 	c.followDrain()
@@ -136,7 +138,7 @@ func (c *Conn) advance() {
 		c.endIfDone()
 	}
 	if c.state < orphaned {
-		c.socket.Await(c.wantsInput() && !c.inputEnded && c.IsWatched(), c.HasBacklog() && sends)
+		c.socket.Await(c.wantsInput() && !c.inputEnded && c.IsWatched(), c.HasBacklog() && (sends || c.pipe.IsDraining()))
 		c.watchForStall()
 		c.lastActive = c.Now()
 	}

@@ -63,8 +63,9 @@ func (p *Pipeline) noteWrite(traits Traits) {
 
 // IsPatient reports whether the next command, with some traits, should wait out an overload and not be refused.
 // A client that uses request IDs can retry safely, and is better served by a quick refusal than by a growing backlog.
+// It is patient only for a while after a long run of refusals.
 func (p *Pipeline) IsPatient(next Traits) bool {
-	return p.mode == Ordered && ((p.sent|next)&PlainWrite != 0 || !p.usesIDs && next&WriteWithID == 0)
+	return p.mode == Ordered && ((p.sent|next)&PlainWrite != 0 || !p.usesIDs && next&WriteWithID == 0 || p.patience > 0 && p.since > p.highest)
 }
 
 // HasPlainWrite reports whether the client has sent one since it was last owed no reply.

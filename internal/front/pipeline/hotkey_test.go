@@ -116,3 +116,24 @@ func TestJoiningARunLeavesWhatTheWholeDispatchWould(t *testing.T) {
 		t.Errorf("only so many have joined, by whether at a gateway: %v", joined)
 	}
 }
+
+func TestAResendAfterALongRunOfRefusalsIsNotShed(t *testing.T) {
+	for backlog, want := range map[int]int{longRun - 1: 0, 7000: longRun, 160_000: 160_000 / refusalsForOne} {
+		s := &shedding{isGateway: true}
+		s.Arrive(1, 1, false)
+		for range backlog {
+			if (s.run == nil || !s.JoinRun(s.run, 0, command.NoStage)) && !s.dispatch(0, WriteWithID, command.Staging{}) {
+				t.Fatalf("command %d has passed a refusal", s.count)
+			}
+		}
+		s.replies, s.run = replyQueue{}, nil // they have left
+		s.Arrive(2, 2, false)
+		served := 0
+		for ; served < backlog && !s.dispatch(0, WriteWithID, command.Staging{}); served++ {
+			s.Start(new(Command))
+		}
+		if served != want {
+			t.Errorf("of a backlog of %d, the resend gets %d served, not %d", backlog, served, want)
+		}
+	}
+}

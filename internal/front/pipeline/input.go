@@ -14,8 +14,9 @@ import (
 const (
 	// mostMarks bounds those. Without a mark, input counts as older than it is.
 	mostMarks = 256
-	// longestChain is how long commands may be refused only for following one another, and also how long a drain may take.
-	longestChain = 250 * time.Millisecond
+	// longestChain is how long commands may be refused only for following one another, and also how long a drain may take at first.
+	// Each drain that runs out of time doubles that for the next, up to longestDrain, since the client may have much to resend.
+	longestChain, longestDrain = 250 * time.Millisecond, 8 * time.Second
 )
 
 // A readState says whether input is waiting.
@@ -67,6 +68,8 @@ type input struct {
 	causedAt, followedAt time.Duration
 	// drained is the last command of the latest drain, or of a declared pipeline that began in it. No later command follows that.
 	drained uint64
+	// failedDrain is how long the latest drain had, if that was not enough.
+	failedDrain time.Duration
 	// isDrainDue says that a spread block has just been refused for overload.
 	isDrainDue bool
 }
@@ -142,12 +145,12 @@ func (p *Pipeline) BeforeSending(now time.Duration, heldBack bool) bool {
 	}
 	p.isDrainDue = false
 	if p.reading == draining {
-		isDone := backlog.IsEmpty && p.open.newest == nil
+		isDone := backlog.IsEmpty && p.open.newest == nil && p.owner.HasDelivered()
 		if !isDone && now < p.resumeAt && p.client == present {
 			return false
 		}
-		if p.causedAt, p.reading = now, behind; isDone {
-			p.drained = max(p.count, p.declared.last)
+		if p.causedAt, p.reading, p.failedDrain = now, behind, p.drainTime(); isDone {
+			p.drained, p.failedDrain = max(p.count, p.declared.last), 0
 		}
 	}
 	if backlog.IsEmpty || broken.Rule("C4 unread input counts as new") {
@@ -178,14 +181,23 @@ func (p *Pipeline) AfterSending() {
 	}
 }
 
-// beginDrain does so if it may.
+// beginDrain does so if it may. Earlier refusals may still be on their way, as on a full network they always are.
 func (p *Pipeline) beginDrain() {
-	if p.mode == Ordered && p.client == present && p.blocker == nil && !p.declared.has(p.count+1) && p.owner.HasDelivered() {
-		p.reading, p.resumeAt = draining, p.now+longestChain
+	if p.mode == Ordered && p.client == present && p.blocker == nil && !p.declared.has(p.count+1) {
+		p.reading, p.resumeAt = draining, p.now+p.drainTime()
 	}
 }
 
-// IsDraining reports whether the owner must refuse all input, whatever pauses the pipeline. It may do so through AddToDrain.
+// drainTime leaves a client without request IDs its answer before it gives up.
+func (p *Pipeline) drainTime() time.Duration {
+	longest := longestDrain
+	if !p.usesIDs || p.HasPlainWrite() {
+		longest = p.timeout / 2
+	}
+	return max(min(2*p.failedDrain, longest), longestChain)
+}
+
+// IsDraining reports whether the owner must refuse all input, whatever pauses the pipeline, and go on sending the output that it has. It may do so through AddToDrain.
 func (p *Pipeline) IsDraining() bool { return p.reading == draining }
 
 // StopForDrain is StopAll for a command that is refused in a drain.
@@ -198,6 +210,7 @@ func (p *Pipeline) StopForDrain(c *Command) {
 // The reply of that one includes its refusal.
 func (p *Pipeline) AddToRun() {
 	p.count++
+	p.countRefusal()
 	p.barrier.number, p.highest = p.count, p.count
 }
 

@@ -29,6 +29,7 @@
 // refused for good, after one refusal. When that has gone on for a while, the pipeline drains: it keeps all replies and
 // refuses all input until nothing is left unanswered, and then lets everything leave together. It does so at once behind a spread block
 // that is refused for overload, since to refuse a backlog of those one by one, again and again, would fill its loop.
+// What comes after a long run of refusals is not refused for overload, so that each resend of a backlog gets further.
 //
 // # Time
 //
@@ -117,6 +118,8 @@ type Pipeline struct {
 	count   uint64 // the commands so far, which is the Number of the latest
 	latest  Traits // of that one
 	nextTag int64
+	// patience counts the next commands that wait out an overload, although the client has request IDs. See countRefusal.
+	patience int
 
 	replies replyQueue
 	open    openList
@@ -187,6 +190,9 @@ func (p *Pipeline) Describe(c *Command, traits Traits, staging command.Staging, 
 func (p *Pipeline) Start(c *Command) {
 	if c.Is(part) && c.Write {
 		c.traits |= p.latest & PlainWrite
+	}
+	if p.since > p.highest {
+		p.refused, p.patience = 0, max(p.patience-1, 0)
 	}
 	c.state, c.runningSince = Running, p.now
 	p.open.add(c)

@@ -61,6 +61,18 @@ type refusals struct {
 	firstRefused uint64
 	// highest is the highest of all these numbers, which spares most commands the rest.
 	highest uint64
+	// refused counts the commands that have been refused for overload or for following another, since one was started that followed none.
+	refused int
+}
+
+// A client whose backlog has been refused sends all of it again. If the first few were served and the rest refused each time, the
+// refusals would be the overload, for good. So after longRun of them, its next commands are patient: at least longRun, and one for each refusalsForOne.
+const longRun, refusalsForOne = 1024, 16
+
+func (p *Pipeline) countRefusal() {
+	if p.refused++; p.refused >= longRun {
+		p.patience = max(longRun, p.refused/refusalsForOne)
+	}
 }
 
 var outOfTurn = Refusal{Kind: command.OutOfTurn}
@@ -152,8 +164,10 @@ func (p *Pipeline) noteOutcome(c *Command) {
 		refusal = Refusal{command.Redirected, c.Slot, c.MovedTo}
 	case command.Overloaded:
 		refusal.Kind, p.isDrainDue = command.Overloaded, p.isDrainDue || c.spread != nil
+		p.countRefusal()
 	case command.OutOfTurn:
 		c.traits |= follower
+		p.countRefusal()
 	default:
 	}
 	switch {
@@ -222,6 +236,7 @@ func (p *Pipeline) JoinRun(run *Command, slot clustermap.Slot, stage command.Sta
 		return false
 	}
 	p.count++
+	p.countRefusal()
 	if p.anywhere, p.highest = p.count, p.count; stage != command.NoStage {
 		p.failedWrites[stage] = p.count
 	}

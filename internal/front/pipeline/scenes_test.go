@@ -13,11 +13,11 @@ import (
 
 // A scene is a connection whose clock is set by hand, in tenths of the timeout. Each of its writes has a partition to itself.
 type scene struct {
-	Owner      // nil, since no write waits
-	pipe       Pipeline
-	now        time.Duration
-	hasUnread  bool
-	unanswered []*Command
+	Owner                // nil, since no write waits
+	pipe                 Pipeline
+	now                  time.Duration
+	hasUnread, hasUnsent bool
+	unanswered           []*Command
 }
 
 func newScene() *scene {
@@ -27,7 +27,7 @@ func newScene() *scene {
 }
 
 func (*scene) Expire(*Command) bool { return true }
-func (*scene) HasDelivered() bool   { return true }
+func (s *scene) HasDelivered() bool { return !s.hasUnsent }
 func (s *scene) Backlog() Backlog   { return Backlog{IsEmpty: !s.hasUnread, End: 1} }
 
 func (s *scene) at(tenths int) *scene {
@@ -161,5 +161,28 @@ func TestInputThatPiledUpBehindARefusalIsNotDrained(t *testing.T) {
 	s.pipe.Consume(1) // from here on, the input has come after that
 	if s.at(12).answer(command.OutOfTurn); !s.pipe.IsDraining() {
 		t.Error("the chain of refusals has no end")
+	}
+}
+
+func TestADrainBeginsOnAFullNetworkAndGetsMoreTimeUntilItEnds(t *testing.T) {
+	s := newScene().arrive()
+	s.hasUnread, s.hasUnsent = true, true
+	for range 3 {
+		s.write()
+	}
+	s.at(10).answer(command.Unavailable)
+	s.at(11).answer(command.OutOfTurn)
+	s.pipe.Consume(1)
+	s.at(12).answer(command.OutOfTurn)
+	s.hasUnread = false
+	for _, lasts := range []time.Duration{longestChain, 2 * longestChain, 4 * longestChain} {
+		if s.pipe.BeforeSending(s.now+lasts-1, false) || !s.pipe.BeforeSending(s.now+lasts, false) || s.pipe.drained != 0 {
+			t.Fatalf("while refusals are on their way, a drain does not last for %v and then fail", lasts)
+		}
+		s.now += lasts
+		s.pipe.beginDrain()
+	}
+	if s.hasUnsent = false; !s.pipe.BeforeSending(s.now, false) || s.pipe.drained != s.pipe.count {
+		t.Error("the drain has no end")
 	}
 }

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"net"
 	"runtime"
 	"slices"
 	"strings"
@@ -9,6 +11,7 @@ import (
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 var refusal = "-" + command.ErrOverloaded.Error()
@@ -22,7 +25,11 @@ func TestRunsOfRefusalsKeepEveryReplyInPlace(t *testing.T) {
 			c.send(once("SET b 1"), once("SET b 2"), once("SET c 1"), "GET b", "PING", "GET b", "GET b", "MULTI", once("SET b 3"), "EXEC", "GET c")
 			c.expect(refusal, refusal, "+OK", refusal, "+PONG", refusal, refusal, "+OK", "+QUEUED", refusal, `"1"`)
 		}
-		c.send(slices.Repeat([]string{"GET b"}, long)...)
+		release, sent := f.backend.hold("c"), f.Stats().Commands // so that they are one run
+		c.send(append([]string{"GET c"}, slices.Repeat([]string{"GET b"}, long)...)...)
+		f.eventually("all are refused", func() bool { return f.Stats().Commands > sent+long })
+		release()
+		c.expect(`"1"`)
 		for range long {
 			c.expect("-TRYAGAIN")
 		}
@@ -57,6 +64,41 @@ func TestACommandOfSeveralKeysJoinsNoRunOfRefusals(t *testing.T) {
 			c.expect(refusal, "-CROSSSLOT")
 		}
 	})
+}
+
+// The client reads slowly, so refusals are always on their way to it, and its resends always follow one.
+func TestABacklogThatIsResentOverAFullNetworkIsServed(t *testing.T) {
+	t.Parallel()
+	const backlog, mostResends = 7000, 40 * 7000
+	f := start(t, variants[0], conn.Config{}, newFakeBackend())
+	c, command := f.dial(), resp.AppendCommand(nil, strings.Fields(once("SET b 1"))...)
+	must(t, c.Conn.(*net.TCPConn).SetReadBuffer(64<<10))
+	must(t, c.SetDeadline(time.Time{}))
+	f.backend.OnCore(func() { f.backend.refusesNext = true })
+	unsent := make(chan struct{}, backlog)
+	defer close(unsent)
+	go func() {
+		_, _ = c.Write(bytes.Repeat(command, backlog)) // the reader notices a failure
+		for range unsent {
+			count := 1 + len(unsent)
+			for range count - 1 {
+				<-unsent
+			}
+			_, _ = c.Write(bytes.Repeat(command, count))
+		}
+	}()
+	for served, resends := 0, 0; served < backlog; {
+		if c.read().String() == "+OK" {
+			served++
+			continue
+		}
+		if resends++; resends == mostResends {
+			t.Fatalf("%d commands are served after %d resends", served, resends)
+		}
+		if unsent <- struct{}{}; resends%50 == 0 {
+			time.Sleep(time.Millisecond)
+		}
+	}
 }
 
 // A resting connection is not read between visits, so a refusal could otherwise leave while the next write lies unread.

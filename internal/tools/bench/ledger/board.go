@@ -129,7 +129,8 @@ func (b *seenBoard) judge(asked uint64, rank int64, s standing) error {
 
 // risesPast counts the members that may have passed a standing's score since a moment, and tells whether its own may be one.
 func (b *seenBoard) risesPast(since uint64, s standing) (own bool, members int64) {
-	for number := b.chainOf(s.score).Load(); number > since; {
+	isForgotten := b.rises.Load()-since > recentRises // a walk would be of no use, and would take a millisecond for each late reply
+	for number := b.chainOf(s.score).Load(); number > since && !isForgotten; {
 		r := &b.recent[number%recentRises]
 		if r.from.Load() <= s.score && s.score < r.to.Load() {
 			own = own || workload.ID(r.member.Load()) == s.member
