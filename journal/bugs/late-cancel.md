@@ -27,6 +27,10 @@ And a large write may need over 0.9 s to cross a slow link, and would be refused
 
 **A block across slots** had no such time, so its decision could be read late. Its Decide now carries one, and is cancelled like a plain write, so it is not sent again after a failover either. `TestDecisionThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed` stalls the link before it.
 
+**Two kinds of block were left out of that.** In a convoy, the Decide is sent by the block that began the line, and only that one's client could cancel it. For any other rider it was refused as late, sent again with a new time, and committed.
+And a block that had been answered `UNKNOWN` was no longer there to be cancelled when its client left.
+Now a Decide has the earliest time of its riders. Each of them cancels it when its client leaves or is answered in doubt, and the others then ask the pivot and go on alone. The same test has both scenes, `rider` and `doubt`.
+
 ## Blocking moves
 
 With the link stalled, a `BLMOVE` or `XREADGROUP` ran seconds after its client had left. One time does not cure that, since a round that was parked in time can be fed while its cancel is stuck.
@@ -39,8 +43,6 @@ A verdict, as for pops, would close the last 0.9 s too. It would also add a seco
 **Test.** `TestBlockingMoveOnAStalledLinkRunsOnlyIfItsClientHasStayed`.
 
 ## Still open
-
-A convoy's Decide has the time of the block that began its line. So it may start up to 0.9 s after it was sent, for a rider that is older.
 
 Three narrower races remain between a write and its cancel:
 

@@ -103,6 +103,9 @@ func (m *Message) Transactions() []*Transaction {
 	return t.convoy.riders
 }
 
+// Host returns the transaction's own host. While it rides in a convoy, another's may send the messages.
+func (t *Transaction) Host() Host { return t.host }
+
 // Answer gives each rider its part of the block's result.
 func (c *convoy) Answer(result Result) {
 	if resp.IsError(result.Reply) {

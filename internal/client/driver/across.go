@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/client/coordinator"
@@ -30,6 +31,10 @@ type Transaction struct {
 	opens  bool
 	place  streamPlace
 	permit permit
+	// decision is the latest Decide that could commit a plain block, and isUnwanted says that none may start any more.
+	// In a convoy, another transaction sends that.
+	decision   atomic.Pointer[sentStep]
+	isUnwanted atomic.Bool
 
 	// mu guards the rest, and comes before Client.mu.
 	mu       sync.Mutex
@@ -40,8 +45,6 @@ type Transaction struct {
 	unwatch  func() bool
 	eras     map[int]int64 // as of the last ID
 	hasEnded bool
-	// pivot is the slot of the latest Decide.
-	pivot clustermap.Slot
 }
 
 // InPipeline is for a gateway. Its block across slots then waits for [Transaction.TakeTurn], and calls onReady when that is worth another try.
@@ -159,6 +162,9 @@ func (t *Transaction) deliver(result *coordinator.Result) {
 	t.timer.Stop()
 	t.unwatch()
 	t.caller.client.throttle.end(&t.permit, result.Err == nil)
+	if result.InDoubt { // its client may leave now, or write something newer
+		t.cancelDecision()
+	}
 	reply, err := t.outcomeOf(result)
 	t.leavePlace(result.Err != nil || command.RefusalIn(result.Reply) != command.NotRefused)
 	t.done.Receive(reply, err)

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -81,29 +82,42 @@ func (h *host) Send(m *coordinator.Message) {
 	if m.IsInStream {
 		r.kind, r.origin, r.decides, r.bulk, r.place = ordinary, h.caller.origin, true, false, &h.place
 	}
-	if m.Kind == twophase.Decide {
-		r.lateAt, h.pivot = h.caller.lateAt, m.Slot
+	sent := &sentStep{(*Transaction)(h), m, r}
+	if m.Kind == twophase.Decide && !sent.limitDecision() {
+		h.After(0, func() { m.Receive(coordinator.Delivery{Err: context.Canceled}) })
+		return
 	}
 	if m.Kind == twophase.Finish {
 		h.caller.client.finishing.Add(1)
 	}
-	r.done = &sentStep{(*Transaction)(h), m, r}
+	r.done = sent
 	h.outbox = append(h.outbox, r)
 }
 
-// cancelDecision is for a gateway's plain block, whose client has left. Its Decide is not sent again, and so can't start late.
+// limitDecision gives a Decide the earliest time by which one of its plain blocks must start. It reports whether all are still wanted.
+func (s *sentStep) limitDecision() (isWanted bool) {
+	for _, machine := range s.message.Transactions() {
+		block, isOurs := machine.Host().(*host)
+		if !isOurs || block.caller.lateAt == 0 {
+			continue
+		}
+		if block.decision.Store(s); block.isUnwanted.Load() {
+			return false
+		}
+		s.request.lateAt = min(cmp.Or(s.request.lateAt, block.caller.lateAt), block.caller.lateAt)
+	}
+	return true
+}
+
+// cancelDecision is for a gateway's plain block, whose client has left or is left in doubt. Its Decide is not sent again, and so can't start late.
 func (t *Transaction) cancelDecision() {
-	if t.caller.lateAt == 0 {
+	t.isUnwanted.Store(true)
+	sent := t.decision.Load()
+	if sent == nil {
 		return
 	}
-	t.mu.Lock()
-	c, pivot := t.caller.client, t.pivot
-	t.mu.Unlock()
 	for _, stream := range [...]streamID{stepStream, bulkStream, backoffStream, t.caller.stream} {
-		c.cancelLatest(stream, pivot, func(r *request) bool {
-			sent, isStep := r.done.(*sentStep)
-			return isStep && sent.transaction == t && sent.message.Kind == twophase.Decide
-		})
+		t.caller.client.cancelLatest(stream, sent.message.Slot, func(r *request) bool { return r.done == Receiver(sent) })
 	}
 }
 

@@ -24,6 +24,8 @@ type season struct {
 	*user
 	ids    *requestid.Generator
 	counts map[string]int
+	// boardLooks counts the blocks that have read the board, and were not left in doubt.
+	boardLooks int
 }
 
 // A play is one match or update, with the reply that it has if all run in order.
@@ -110,6 +112,9 @@ func (s *season) insist(plays []play, meanwhile func()) {
 				isFirst = false
 				return true // later writes may have run
 			}
+			if hasRun && slices.Contains(p.commands, "ZSCORE board m") {
+				s.boardLooks++
+			}
 			if hasRun && got.String() != p.want {
 				s.t.Errorf("%q got %s, want %s", p.commands, got, p.want)
 			}
@@ -136,9 +141,12 @@ func lockUntilSwept(t *testing.T, cluster *testcluster.Cluster, key string) {
 func TestPipelinedMatchesKeepTheirOrder(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
-	s := &season{connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})), requestid.NewGenerator(), map[string]int{}}
+	s := &season{connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})), requestid.NewGenerator(), map[string]int{}, 0}
 	s.awaitValue("board", "_")
-	s.insist(s.draw(300), func() {})
+	s.insist(append(s.draw(300), s.match(0), s.look("board", "wallet0"), s.score()), func() {})
+	if s.boardLooks == 0 {
+		t.Error("with no fault, every block that read the board was left in doubt")
+	}
 
 	lockUntilSwept(t, cluster, "board") // so that a Decide is given up with commands behind it
 	s.insist([]play{s.match(0), s.score(), s.match(1), s.score()}, func() {})
@@ -158,7 +166,7 @@ func TestBacklogOfMatchesIsLeftUnread(t *testing.T) {
 		Cluster: driver.Options{Seeds: cluster.Seeds(), Dial: proxy.Dialer(proxies.Addresses), Timeout: time.Hour, QuietAfter: time.Hour},
 		Clients: conn.Config{PlainWriteTimeout: time.Hour},
 	})
-	s := &season{connect(t, address), requestid.NewGenerator(), map[string]int{}}
+	s := &season{connect(t, address), requestid.NewGenerator(), map[string]int{}, 0}
 	s.awaitValue("board", "_")
 	var plays []play
 	for player := range matches {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -158,7 +159,7 @@ func TestFlushThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) {
 func TestDecisionThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
-	for name, command := range map[string]string{"trade": "SADD", "match": "ZADD", "stays": "ZADD"} {
+	for name, command := range map[string]string{"trade": "SADD", "match": "ZADD", "stays": "ZADD", "rider": "SADD", "doubt": "SADD"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var elsewhere []string
@@ -169,21 +170,47 @@ func TestDecisionThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) 
 				}
 			}
 			proxies := proxy.Start(t, cluster.Seeds())
-			address := start(t, Config{
+			timeout := time.Hour
+			if name == "doubt" { // the client leaves only once it has been told UNKNOWN
+				timeout = conn.DefaultPlainWriteTimeout
+			}
+			address, totals := startObserved(t, Config{
 				Cluster: driver.Options{Seeds: cluster.Seeds(), Dial: proxy.Dialer(proxies.Addresses), Timeout: time.Hour, QuietAfter: time.Hour},
-				Clients: conn.Config{PlainWriteTimeout: time.Hour, Loops: 1},
+				Clients: conn.Config{PlainWriteTimeout: timeout, Loops: 1},
 			})
 			u, other := connect(t, address), connect(t, address)
 			u.script("DEL " + pivot + " => :0")
 			resume, giveUp := make(chan struct{}), &proxy.Fault{Marker: pivot, Garbles: name != "stays", Stalls: time.Nanosecond, Times: 1}
-			proxies.Inject(proxy.Fault{Marker: "decisive", Stalls: time.Millisecond, Until: resume, Times: 1, Next: giveUp})
-			u.send(inBlock(command+" "+pivot+" 1 decisive", "INCR "+elsewhere[0])...)
-			awaitStruck(t, proxies, 1)
+			stall := proxy.Fault{Marker: "decisive", Stalls: time.Millisecond, Until: resume, Times: 1, Next: giveUp}
+			block := inBlock(command+" "+pivot+" 1 decisive", "INCR "+elsewhere[0])
+			if name == "rider" { // it waits in the line that another connection's block has begun
+				goOn := make(chan struct{})
+				proxies.Inject(proxy.Fault{Marker: "foremost", Stalls: time.Millisecond, Until: goOn, Times: 1, Next: &stall})
+				lockUntilSwept(t, cluster, elsewhere[0])
+				connect(t, address).send(inBlock("SREM "+pivot+" foremost", "DEL "+elsewhere[0])...)
+				awaitStruck(t, proxies, 1)
+				parsed := totals().Commands
+				u.send(block...)
+				testcluster.Eventually(t, func() error {
+					if int(totals().Commands-parsed) < len(block) {
+						return errors.New("the block has not begun")
+					}
+					return nil
+				})
+				close(goOn)
+				awaitStruck(t, proxies, 2)
+			} else {
+				proxies.Inject(stall)
+				u.send(block...)
+				awaitStruck(t, proxies, 1)
+			}
 			var isAwaited atomic.Bool // until the gateway has given the block up
 			if name != "stays" {
 				isAwaited.Store(true)
-				_ = u.socket.(*net.TCPConn).CloseWrite()
 				go func() {
+					for replies := bufio.NewScanner(u.socket); name == "doubt" && replies.Scan() && !strings.HasPrefix(replies.Text(), "-"); {
+					}
+					_ = u.socket.(*net.TCPConn).CloseWrite()
 					_, _ = io.ReadAll(u.socket)
 					isAwaited.Store(false)
 				}()
