@@ -275,3 +275,12 @@ go-redis, redis-py, ioredis and node-redis got exact replies through a gateway, 
 In cluster mode, ioredis and node-redis send commands that are not awaited one by one, and follow each `MOVED` alone. 43 of their 34,260 replies were out of order. The first came as an edge opened, which is the limit that `docs/leaderboards.md` gives. The others were not traced.
 
 With two partitions on a starved machine, some moves of the hot one took 27 to 41 s, while it served. In the one log that was read, that time passed before the handover began. That was not traced either.
+
+## Mixed pipelines of blocks
+
+Gateway connections sent pipelines of up to 800 matches, trades, reading blocks and single commands, with and without request IDs and `TALLOW PIPELINE`. Each write appended its name to a log in every slot that it used, and each read took their lengths.
+The final logs show whether a block was torn, lost or doubled, whether a refused one ran, each connection's order, rule 4, and any cycle of dependencies and real time. A client that now and then took a reply for a refusal made the check fail.
+
+Eight runs had 75,162 answers, 1,133,777 refusals and 24,967 attempts in doubt, under 247 kills, pauses, moves, broken links and lost gateways. Three overloaded the gateways, and one had two hot boards.
+Nothing was torn, lost, doubled or out of order, and nothing ran behind a refusal that had to hold it back. Some commands [ran behind an `UNKNOWN`](bugs/commands-behind-a-match-in-doubt.md), and [a few crowded players](bugs/crowded-mixed-pipelines.md) cost needless refusals.
+Reading found two more ways for [a block to start late](bugs/late-cancel.md). 573 intersections and differences with a board of 60,000, named in any place but first, gave Valkey's replies.
