@@ -26,6 +26,22 @@ const (
 type echoes struct {
 	mu      sync.Mutex
 	heardAt map[string]time.Time
+	// turn is held during each such change at this node. A second client could otherwise pass for an echo of the first.
+	turn chan struct{}
+}
+
+func (e *echoes) awaitTurn(ctx context.Context) (end func(), err error) {
+	e.mu.Lock()
+	if e.turn == nil {
+		e.turn = make(chan struct{}, 1)
+	}
+	e.mu.Unlock()
+	select {
+	case e.turn <- struct{}{}:
+		return func() { <-e.turn }, nil
+	case <-ctx.Done():
+		return nil, ErrShelfUnavailable
+	}
 }
 
 func (e *echoes) expect(change string) {
@@ -52,6 +68,11 @@ func (l *Library) editOnce(ctx context.Context, name string, isMade func(script.
 	if l.atGateway() {
 		return l.editCatalog(ctx, edit)
 	}
+	endTurn, err := l.echoes.awaitTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer endTurn()
 	digest := command.DigestOf([]byte(name))
 	change := string(digest[:])
 	defer l.echoes.take(change)
