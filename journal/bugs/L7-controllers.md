@@ -45,7 +45,7 @@ In each case the last step has the same inputs in X as in Y, since every machine
 The first two also rest on X's writes being allowed: a forced recovery must work with one machine left, or with two of five.
 In the third the 5 s are a choice. Any threshold leaves the rollbacks that are shorter, and with none every failover in which two machines are missing would wait for an operator. If the nodes' clocks are rolled back too, no length shows.
 
-**Tests.** `TestLimitRecoveryThatNobodyPresentSawIsForgotten`. The other cases have none.
+**Tests.** `TestLimitRecoveryThatNobodyPresentSawIsForgotten`, and the two that begin `TestLimit` and speak of two machines. The third case has none.
 
 ## Second reader
 

@@ -27,6 +27,14 @@ func TestLimitRecoveryThatNobodyPresentSawIsForgotten(t *testing.T) {
 	knownbug.ExpectLimit(t, symptomOf(t, lostWrite, fourMachines, func(s script) { s.forgetRecovery(oldStore, s.removeD()) }))
 }
 
+func TestLimitThreeCopiesThatWereForcedOnTwoMachinesAreForgotten(t *testing.T) {
+	knownbug.ExpectLimit(t, symptomOf(t, lostWrite, fiveCopies, func(s script) { s.forgetFewerCopies(oldStore) }))
+}
+
+func TestLimitNodeThatWasForcedOnTwoMachinesOfFiveIsForgotten(t *testing.T) {
+	knownbug.ExpectLimit(t, symptomOf(t, lostWrite, sixMachines, func(s script) { s.forgetSixthNode(oldStore) }))
+}
+
 // It can't without losing writes, as the scenario rebuild_knows_nothing_of_a_new_node shows.
 func TestOpenBugNewNodeRevivesNoPartitionOnItsLastMachine(t *testing.T) {
 	expectOpenBug(t, "L8", noProgress, fourMachines, func(s script) {

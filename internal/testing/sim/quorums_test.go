@@ -108,7 +108,17 @@ var fiveCopiesScenarios = []scenario{
 		s.pass(2 * s.plan.tuning.DropAfter)
 		s.expectRefusal()
 		s.setCopies(3)
+		s.pass(5 * time.Second)
+		s.expectRefusal()
 		s.waiveWitnesses()
+		s.requireService()
+	}},
+	{"three_machines_of_five_lower_the_quorum_unforced", func(s script) {
+		s.awaitNewestLevel()
+		s.powerOff(s.instances[3:])
+		s.pass(2 * s.plan.tuning.DropAfter)
+		s.setCopies(3)
+		s.until("the quorum has fallen", func() bool { return s.config().Quorum() == 1 })
 		s.requireService()
 	}},
 	{"backup_dies_before_the_new_copies_have_joined", func(s script) {

@@ -123,7 +123,7 @@ func (c *Cluster) Obstacle(p *clustermap.Partition) (reason string, awaited []cl
 		return "the controllers have all restarted, so their map may be old; " +
 			"start the nodes that would know on their own disks, or see `tallow recover`", witnesses
 	case len(unheard) > 0 && slices.ContainsFunc(c.survivors(p), c.isNewcomer):
-		return "a new or moved node counts only once more machines know of it; start another, or see `tallow recover`", unheard
+		return "a new or moved node counts only once more machines know of it; start a node that is down, or see `tallow recover`", unheard
 	case c.awaitsLowering(p):
 		return reasonLowering, unheard
 	case p.Phase == clustermap.Sealing:

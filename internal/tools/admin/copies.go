@@ -47,7 +47,7 @@ func (c *Client) SetCopies(ctx context.Context, copies int, progress Progress) (
 	})
 }
 
-const reasonLowering = "five copies become three only once three machines know of it; start another, or see `tallow recover`"
+const reasonLowering = "five copies become three only once three machines know of it; start a node that is down, or see `tallow recover`"
 
 // awaitsLowering reports whether p has too few machines for its quorum, which may not fall yet.
 func (c *Cluster) awaitsLowering(p *clustermap.Partition) bool {
