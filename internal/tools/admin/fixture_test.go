@@ -138,13 +138,19 @@ func (f *fixture) report(m *clustermap.Map, self clustermap.Member, told *contro
 			continue
 		}
 		set := []clustermap.Member{self}
+		var leaving []clustermap.Member
 		for _, replica := range p.Replicas {
 			member := m.Node(replica.Node).Member()
 			if _, dead := f.dead.Load(member); dead && !f.blind.Load() {
 				report.Suspects = append(report.Suspects, member)
-			} else if member != self && !replica.Leaving {
+			} else if member != self && replica.Leaving {
+				leaving = append(leaving, member)
+			} else if member != self {
 				set = append(set, member)
 			}
+		}
+		if len(set) == 1 { // a real leader too keeps those that have no replacement yet
+			set = append(set, leaving...)
 		}
 		switch {
 		case p.Phase == clustermap.Sealing:
