@@ -147,3 +147,7 @@ Tallow's own work at the primary is not the limit: it was half idle at every rat
 One machine can't run 24 copies of 40 million members, and its imitation of a small machine's network hid both faults of the first try.
 
 **The next question.** That run found the primary's core full. Is that the code, or four cores shared with a tunnel? One of the board's machines gets eight. The runs with 2, 4 and 8 edges are repeated, since we lost their files.
+
+## The game on 200 nodes, with edges
+
+**The question.** Do the controllers now give the finale's board edges, what does that do to an update's wait, and are 10,000 matches a second carried? The layout is that of the first runs on this page.
