@@ -117,3 +117,17 @@ In three runs on a quiet machine with the first three changes, and two loops in 
 - **One voting share closes them all**, so a match with a guard or script on a player can't use two hot boards. Mixing them needs the votes' clock in the commit record, and holes in the receipt.
 - **A script that goes on to another slot after the board** is refused. The Decide could name the call that it lacks, as a vote names a key.
 - **The order of locks by slot** (`contention.go`, `crossings.go`) stays, since level 5 needs it. Having the older waiter give up the younger holder would replace it and the timers of open shares.
+
+## With the backlog's fix, on a quiet machine
+
+Three alternating runs of `scripts/matches.sh`, in matches a second. No account was wrong.
+
+| load | 1c1e5c19 | 70285af2 |
+| --- | --- | --- |
+| 5,000 offered | 1,387, 1,348, 1,226 | 2,657, 3,015, 3,021 |
+| As fast as answered | 3,947, 3,843, 3,505 | **3,087, 3,334, 3,650** |
+| Its p99, in ms | 346, 270, 348 | 236, 244, 222 |
+| Six connections, 100 deep, with trades, reads and scores | 1,187, 1,294, 1,168 | 2,138, 1,963, 2,266 |
+
+So the highest rate fell by about a tenth, which is not traced. After a stall of 10 s at 2,000 a second, waits over 200 ms ended 14 s later in one run, and 20 s in another. The aim is 15.
+The last row has 100,000 players, so it does not clear a tester's doubt about such pipelines on 24.

@@ -19,7 +19,7 @@ After a jam, primaries stay away for two minutes: 2 of 3,000 simulated runs show
 
 ## What a cut costs
 
-The finale's p99 must stay within 10% with a cut each second. **That is neither shown nor refuted.** `scripts/cuts.sh` at first ran the finale and the game together, without and then with an archive,
+The finale's p99 must stay within 10% with a cut each second. **[One run](#a-whole-standbys-cost-on-a-quiet-machine) puts a whole standby at 19%.** `scripts/cuts.sh` at first ran the finale and the game together, without and then with an archive,
 on 8 shared cores at a load of 300: five nodes, 5,000 operations a second of each, for 15 s, with data in memory. The update p99 was 21 ms without and 25 with,
 in one pair whose generator was 6 and 9 ms late, so both are void. Run it on a quiet machine before building, in both orders.
 
@@ -138,3 +138,14 @@ It found [clusters that both served](bugs/two-successors.md), and [smaller fault
 
 **A standby's log has no bound but its disk.** While a source partition lacks a primary, the others' entries pile up unapplied. A cramped node stops pulling, and can then reach no later cut until it has more room.
 Stopping sooner would only move that point, and giving the log up would trade a sound copy for a new one that may not fit either.
+
+## A whole standby's cost, on a quiet machine
+
+One run of `scripts/cuts.sh` at 70285af2 froze and thawed a standby under the finale and the game. These are the finale's updates, in ms.
+
+| | median | p99 | the median second's p99 | p99.9 |
+| --- | --- | --- | --- | --- |
+| Frozen, 15 s | 1.31 | 5.95 | 4.74 | 11.0 |
+| Following, 25 s | 1.43 | 7.10 | 6.66 | 11.3 |
+
+**That is 19% more at p99, and the limit is 10%.** It counts the pulling with the cuts, and the five nodes shared their cores, so it does not say which costs more. Reads slowed as much as updates, and holds don't touch reads, which points to the pulling.

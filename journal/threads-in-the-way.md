@@ -107,3 +107,17 @@ We suspect the rule of 150 µs, which on a disk this quick allowed one commit at
 - The shared disk is half of the wait. Three nodes take turns at its flushes, and now and then it holds all their writes for 2 to 4 ms.
 - A collapse still takes 1.5 ms, and after a load they follow each other for some seconds. The collector and audits don't give way. An audit of the board comes once in six hours.
 - The largest clumps, of 160 updates, take the core about a millisecond.
+
+## Four builds in turn
+
+`DURATION=10s scripts/waits.sh finale` at 362686e9, with one generator for all. These are the updates' median and p99 in ms. A star marks a run in which the host withheld over 1% of the machine.
+
+| round | 0.4.0 | Valkey | this build | without this page's changes |
+| --- | --- | --- | --- | --- |
+| 1 | 1.22, 5.02 | 0.27, 1.47 | 0.81, 1.92 | 0.78, 2.11 |
+| 2 | 1.04, 4.32 | 0.77, 48* | 5.2, 23* | 5.4, 17* |
+| 3 | 1.38, 4.99 | 0.32, 1.31 | 0.86, 2.14 | 1.01, 3.55 |
+| 4 | 1.44, 4.51 | 0.89, 10.2 | 4.7, 14* | 1.8, 6.4* |
+
+Valkey's fourth run has no star, but its generator was ten times as late as in the others. In the two sound rounds the p99 is under half of 0.4.0's, and 1.3 and 1.6 times Valkey's. Two rounds don't prove either target.
+The changes stay, since they won both. They lost both starved rounds, and whether they make a starved node worse is not known.

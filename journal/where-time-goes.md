@@ -146,8 +146,73 @@ Tallow's own work at the primary is not the limit: it was half idle at every rat
 **The question.** Pulls now overlap, and updates no longer wait for reads. Do the same 24 edges carry the whole event, do reads grow in step with 2, 4 and 8 edges, and do the controllers add edges by themselves?
 One machine can't run 24 copies of 40 million members, and its imitation of a small machine's network hid both faults of the first try.
 
-**The next question.** That run found the primary's core full. Is that the code, or four cores shared with a tunnel? One of the board's machines gets eight. The runs with 2, 4 and 8 edges are repeated, since we lost their files.
+The layout was as before, on other hosts: an echo took 8.7 ms, and 51 at p99. Every row is one run of 8 to 10 s, with the updates' median and p99 in ms.
+
+| build | 100,000 a second | 200,000 | 400,000 |
+| --- | --- | --- | --- |
+| fffeecf5, from above | 15, 67 | 25, 125 | 255,000 served |
+| 3e6e4f2c, whose marks failed within a second | | 64 to 117, and 920 to 1,440, with refusals | 285,000 served |
+| 0d9a1596, with that mended and the tree off the core | 21, 59 | 38, 225 | 345,000 served |
+
+So more is served, but **the waits at 200,000 are no better than before.** The wait behind a connection's reads fell from 10.5 ms to under 1, and the primary took it over: its core was 56% busy at 25,000 updates a second, and 86% at 50,000.
+Its profile is flat, with 31% in the engine, 15% in fetching ahead and 11% in marks and pulls. It had 1.25 idle cores of 4, yet a write to a disk that syncs in 0.15 ms took 4.3. So we infer that its threads queued behind the tunnel's.
+We gave that cluster back before fetching its last five runs, and lost them. The board matched all 6.9 million acknowledged writes.
+
+### With a primary of eight cores, at cd48fbb3
+
+**The question.** Is that the code, or four cores shared with a tunnel? The backups kept four. Machines were 3 ms apart, and an echo took 5.9 ms, and 44 at p99. An update's limit is about 12 by that echo.
+
+| edges | operations a second | update: half, 99%, last | rank: half, 99% | |
+| --- | --- | --- | --- | --- |
+| 24 | 200,000 | 16, 103, 193 | 19, 113 | |
+| 24 | 300,000 | 41, 676, 1,400 | 46, 692 | The edges had 103 to 233 clients |
+| 24 | 400,000 | 100, 8,360, 10,400 | 107, 8,360 | |
+| 32 | 200,000 | 26, 95, 264 | 30, 101 | From here on, [dealt evenly](bugs/uneven-edges.md): 93 to 106 clients |
+| 32 | 300,000 | 38, 224, 434 | 43, 231 | |
+| 32 | 400,000 | **61, 811, 1,080** | 67, 823 | All served, and none refused |
+| 8 | 80,000 | 19, 88, 182 | 22, 97 | |
+| 4 | 40,000 | 22, 79, 177 | 24, 86 | |
+| 2 | 20,000 | 19, 88, 136 | 22, 94 | |
+
+The last three show equal waits at an equal load for each edge, and not each size's highest rate. The even deal and the eight more edges were not timed apart.
+
+| cores, at 400,000 with 24 edges | computing | kernel, with the tunnel | disk | withheld | idle |
+| --- | --- | --- | --- | --- | --- |
+| The primary, of 8 | 1.9 | 2.5 | 0.15 | 0.05 | 3.3 |
+| A backup, of 4 | 1.2 | 0.8 | 0.1 | 0.01 | 1.75 |
+| An edge, of 2 | 0.5 | 0.9 | 0 | 0.2 | 0.4 |
+
+With 32 edges an update spent 6.7 ms at the primary, and 27 in its slowest 1%. **The edges are now the limit.** Each computes for about half a core, of which half is applying changes, and the kernel and tunnel take 0.9. The slowest were among those that lost most CPU, up to 0.55 of a core.
+
+**With faults it does not hold.** In 90 s at 400,000, an edge was killed, then the primary, and the board moved back. The gap was short, but 3.4% of the requests were refused, and the p99 was 9 s. One starved edge fell behind, lost its copy, and then served almost nothing for 85 s.
+That was [a livelock of refusals](bugs/resends-refused-for-good.md), which is mended but has not been on a cluster since. All 15.6 million acknowledged writes were exact.
+
+### What stands in the way
+
+1. An edge applies every change, whatever its share of the reads, and has no way to hand clients to a less busy one. So the most starved machine sets the tail.
+2. A primary of four cores can't serve 24 edges' pulls beside the updates. Each edge also costs it 23 bytes for each change, or 70 MB/s in all.
+3. Filling 24 edges still takes 100 s.
 
 ## The game on 200 nodes, with edges
 
 **The question.** Do the controllers now give the finale's board edges, what does that do to an update's wait, and are 10,000 matches a second carried? The layout is that of the first runs on this page.
+
+This is 70285af2. **The board had 5 million members,** since we gave the nodes too little memory for 40. Machines were 3 ms apart. The hosts withheld 0.03 core from the median server and 2.8 at worst, and generators were 160 to 180 ms late at p99, so the tails are again mostly the machines'. Every row is one run.
+
+| a score update, ms | limit | half | 99% | last |
+| --- | --- | --- | --- | --- |
+| `ECHO` in its place | 3 | 18 | 179 | 346 |
+| The game, 15 s | 24 by the echo, through an edge | **51** | 301 | 1,090 |
+| With the primary's machine killed and a move, 20 s | The same, and a gap of 0.13 s | **46** | 305 | 1,110 |
+
+The controllers opened three edges by themselves. Nothing was refused, the longest gap was 125 ms, the move took 10 s, and all 11.9 million acknowledged writes were exact.
+
+| cores of 6, during the game | computing | kernel, with the tunnel | waiting for the disk | withheld | idle | packets a second |
+| --- | --- | --- | --- | --- | --- | --- |
+| The median machine | 1.0 | 2.55 | 0.16 | 0.03 | 2.05 | 44,000 |
+| The board's primary | 1.3 | 2.7 | 0.12 | 0.03 | 1.9 | **47,000**, where it had 82,000 |
+| The highest of any machine | 1.4 | 3.0 | 0.44 | 2.8 | 2.75 | 65,000 |
+
+An update spent 9.3 ms at the primary, 6.2 of them for a backup, and 32 in its slowest 1%. Those were 12.4, 9.0 and 74 without edges.
+**But its whole wait is no shorter.** It is 2.8 times the echo's, as it was without edges, since an edge is one more trip through a busy machine's tunnel. What edges gain here is room at the primary.
+The controllers' logs have 27 replacements of a node's primaries, the killed machine's among them. Matches were not run, since their benchmark can't be spread over machines.

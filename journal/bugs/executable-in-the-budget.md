@@ -7,3 +7,5 @@
 **Fix.** The budget sets aside 56 MiB, or a third of a small node's, and takes the difference from the heap and the store. The largest board stays as it was. Lowering only the heap's limit changed nothing, since two boards already pass it.
 
 **Result.** That test peaks at 149 to 153 MiB. The rest is the boards, which a node of this size must hold since earlier releases did.
+
+**Cost.** Near 168 MiB, boards in use may take 94% of the cache, where they took 75%. The change has no test of its own.

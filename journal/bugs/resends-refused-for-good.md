@@ -14,3 +14,5 @@ Two more rules would have made the recovery slow. A drain had 250 ms however muc
 **A wrong lead.** Freezing a gateway on loopback also gave a trickle of 1,100 answers a second. The gateway was idle by then: the benchmark's checker walks up to 262,144 updates for each late reply. It now skips a walk whose result it would discard, but such a run still ends at about 2,000 a second.
 
 **Tests.** `TestABacklogThatIsResentOverAFullNetworkIsServed`, which served nothing in 280,000 resends, and `TestAResendAfterALongRunOfRefusalsIsNotShed`. The cluster has not been run again.
+
+**A second reader** ran its test with one processor, and again nothing was served. The loop then keeps up with its input while the refusals lie in the kernel, so no drain began. Refusals that have not left the machine now count too.

@@ -176,7 +176,7 @@ func (p *Pipeline) AfterSending() {
 	if p.followedAt != p.now || p.arrival.sentAt-p.causedAt < longestChain {
 		return
 	}
-	if goesOn := p.reading == behind || p.HasUnsentRefusal(); goesOn && !broken.Rule("C4 a chain of refusals never ends") {
+	if goesOn := p.reading == behind || p.HasUnsentRefusal() || !p.owner.HasDelivered(); goesOn && !broken.Rule("C4 a chain of refusals never ends") {
 		p.beginDrain()
 	}
 }
