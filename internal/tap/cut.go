@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -99,7 +100,7 @@ func (c *cutter) takeSparingly(ctx context.Context, primaries []cutNode) (Cut, e
 	began, hold := time.Now(), c.hold
 	ends, err := c.take(ctx, primaries)
 	if err != nil {
-		sleep(ctx, holdShare*min(hold, time.Since(began)))
+		sleep.For(ctx, holdShare*min(hold, time.Since(began)))
 	}
 	return ends, err
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -83,7 +84,7 @@ func WithEveryNode(ctx context.Context, c Cluster, work func(context.Context, cl
 				})
 			}
 		}
-		if since := time.Now(); sleep(ctx, mapInterval) {
+		if since := time.Now(); sleep.For(ctx, mapInterval) {
 			if err := c.KeepUp(ctx, since); err != nil {
 				nodes.Go(func() error { return err }) // which ends the others
 			}
@@ -193,7 +194,7 @@ func (f *Follower) receive(ctx context.Context, stream io.Reader) (lost []cluste
 	partitions := len(f.cluster.Map().Partitions)
 	for {
 		for f.Full() {
-			if !sleep(ctx, roomPoll) {
+			if !sleep.For(ctx, roomPoll) {
 				return nil, ctx.Err()
 			}
 		}

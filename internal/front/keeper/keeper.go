@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -99,7 +100,7 @@ func New(config Config) *Keeper {
 	k.life, k.end = context.WithCancel(context.Background())
 	k.byKey.Store(&map[string]*Copy{})
 	k.running.Go(func() {
-		for sleep(k.life, window) {
+		for sleep.For(k.life, window) {
 			k.endWindow()
 		}
 	})
@@ -118,16 +119,6 @@ func (k *Keeper) Close() {
 func (k *Keeper) now() time.Duration { return time.Since(k.began) }
 
 func (k *Keeper) all() map[string]*Copy { return *k.byKey.Load() }
-
-// sleep reports false if ctx ends first.
-func sleep(ctx context.Context, pause time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(pause):
-		return true
-	}
-}
 
 // Keep has a key copied until Drop, however cold it is. A second call changes the wish, and keeps the members.
 func (k *Keeper) Keep(key string, wish Wish) {

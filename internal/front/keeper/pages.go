@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/copies"
 	"lanternfall.example/tallow/internal/data/changes"
@@ -76,7 +77,7 @@ func (p *pager) connect() error {
 		default:
 			failedRounds++
 		}
-		if !sleep(p.copy.life, turnPause/2+rand.N(turnPause)) {
+		if !sleep.For(p.copy.life, turnPause/2+rand.N(turnPause)) {
 			break
 		}
 	}

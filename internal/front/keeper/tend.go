@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/copies"
 	"lanternfall.example/tallow/internal/data/changes"
 )
@@ -30,7 +31,7 @@ type tender struct {
 
 func (c *Copy) tend() {
 	t := tender{Copy: c}
-	for pause := copies.IdleSpacing; sleep(c.life, pause); pause = tendInterval {
+	for pause := copies.IdleSpacing; sleep.For(c.life, pause); pause = tendInterval {
 		switch phase := c.currentPhase(); {
 		case phase == copies.Exact:
 			t.audit()
@@ -92,7 +93,7 @@ func (t *tender) audit() {
 		t.replica.close()
 		t.replica = nil
 	}
-	if err != nil || !sleep(t.life, copies.IdleSpacing+copies.IdleSpacing/4) { // the copy must reach the page's version
+	if err != nil || !sleep.For(t.life, copies.IdleSpacing+copies.IdleSpacing/4) { // the copy must reach the page's version
 		return
 	}
 	t.onApplier(func(a *applier) {

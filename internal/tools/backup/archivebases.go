@@ -11,6 +11,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -45,7 +46,7 @@ func (a *archiver) missingBases() (partitions []int) {
 }
 
 func (a *archiver) takeMissingBases(ctx context.Context) error {
-	for sleep(ctx, 2*reachPoll) {
+	for sleep.For(ctx, 2*reachPoll) {
 		missing := a.missingBases()
 		rand.Shuffle(len(missing), func(i, j int) { missing[i], missing[j] = missing[j], missing[i] })
 		meter := a.newMeter("copying", len(missing))
@@ -71,7 +72,7 @@ func (a *archiver) renewBases(ctx context.Context) error {
 	quiet := Options{Progress: func(string) {}}
 	taker := a.newBaseTaker(quiet.newMeter("", 0))
 	defer taker.primaries.close()
-	for sleep(ctx, cutInterval) {
+	for sleep.For(ctx, cutInterval) {
 		for _, p := range rand.Perm(len(a.tracks)) {
 			if !a.isDue(a.tracks[p].newestBase()) {
 				continue
@@ -133,7 +134,7 @@ func (t *baseTaker) take(ctx context.Context, p int) error {
 			return err
 		}
 		t.cluster.complain(err)
-		sleep(ctx, retryPause)
+		sleep.For(ctx, retryPause)
 		return nil
 	}
 	if err := t.location.keep(ctx, stored.file(), made.path); err != nil {

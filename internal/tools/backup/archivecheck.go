@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/tap"
 )
 
@@ -26,7 +27,7 @@ func (a *archiver) keepChecking(ctx context.Context) error {
 			for {
 				began := time.Now()
 				err := check(ctx)
-				if took := min(time.Since(began), longestCheck); err != nil || !sleep(ctx, max(time.Duration(rest)*took, cutInterval)) {
+				if took := min(time.Since(began), longestCheck); err != nil || !sleep.For(ctx, max(time.Duration(rest)*took, cutInterval)) {
 					return err
 				}
 			}
@@ -150,7 +151,7 @@ func (a *archiver) checkOlderContent(ctx context.Context) error {
 	isRead, rested := map[string]bool{}, time.Now()
 	pace := func() error {
 		if took := min(time.Since(rested), longestCheck); took >= work {
-			sleep(ctx, rest*took)
+			sleep.For(ctx, rest*took)
 			rested = time.Now()
 		}
 		return ctx.Err()

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/tap"
@@ -234,7 +235,7 @@ func (a *archiver) takeCuts(ctx context.Context) error {
 
 // makeRoomUntil stores the waiting entries whenever they take half their memory, so that the next cut's fit in the rest.
 func (a *archiver) makeRoomUntil(ctx context.Context, end time.Time) error {
-	for ok := true; ok; ok = time.Now().Before(end) && sleep(ctx, min(reachPoll, time.Until(end))) {
+	for ok := true; ok; ok = time.Now().Before(end) && sleep.For(ctx, min(reachPoll, time.Until(end))) {
 		if a.waitingBytes.Load() < waitingLimit/2 {
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
@@ -21,7 +22,7 @@ const reportInterval = 700 * time.Millisecond
 // report tells every node how far the archive is. The node keeps its logs from there, and shows the lag.
 func (a *archiver) report(ctx context.Context) error {
 	return tap.WithEveryNode(ctx, a.cluster, func(ctx context.Context, id clustermap.NodeID, link *tap.Links) error {
-		for ok := true; ok; ok = sleep(ctx, reportInterval) {
+		for ok := true; ok; ok = sleep.For(ctx, reportInterval) {
 			m := a.cluster.Map()
 			if m.Node(id).Removed {
 				continue

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"lanternfall.example/tallow/internal/base/sleep"
 )
 
 // A board is where the shares of an unfinished backup leave notices for each other, and for their own later runs.
@@ -136,7 +138,7 @@ func (b *board) await(ctx context.Context, notice string, shares []int) error {
 		if time.Since(began) >= progressInterval {
 			complaints.Do(func() { b.Progress(fmt.Sprintf("waiting for shares %v of %d", late, b.Share.Of)) })
 		}
-		if !sleep(ctx, pollInterval) {
+		if !sleep.For(ctx, pollInterval) {
 			return ctx.Err()
 		}
 	}
@@ -171,7 +173,7 @@ func (b *board) read(ctx context.Context, share int, notice string, content any)
 // pulse shows the other shares that this one runs, until ctx ends.
 func (b *board) pulse(ctx context.Context) error {
 	var last string
-	for b.Share.Of > 1 && sleep(ctx, pulseInterval) {
+	for b.Share.Of > 1 && sleep.For(ctx, pulseInterval) {
 		name := noticeName(b.Share.Number, fmt.Sprint("alive-", rand.Uint64()))
 		if err := b.mark(ctx, name); err != nil && ctx.Err() == nil {
 			return err

@@ -25,6 +25,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"golang.org/x/time/rate"
 
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/tap"
 )
 
@@ -94,7 +95,7 @@ func (b *bucket) persist(ctx context.Context, name string, request func() error)
 		if isLocal(err) || isRefusal(err) || !b.reached.Load() || time.Since(failingSince) >= b.options.Patience {
 			return err
 		}
-		if !sleep(ctx, time.Second) {
+		if !sleep.For(ctx, time.Second) {
 			return ctx.Err()
 		}
 		b.complaints.Do(func() { b.options.Progress(err.Error() + "; still trying") })

@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"lanternfall.example/tallow/internal/base/folders"
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/tap"
@@ -103,7 +104,7 @@ func (c *capture) takeBases(ctx context.Context, partitions []int) error {
 // dropOutgrown leaves for the next round each partition whose entries outgrow its base while it waits for the others.
 // That bounds the spools and the replay by the size of the data, however long a backup takes.
 func (c *capture) dropOutgrown(ctx context.Context) error {
-	for sleep(ctx, pollInterval) {
+	for sleep.For(ctx, pollInterval) {
 		for p := range c.spools {
 			if err := c.spools[p].dropIfOutgrown(); err != nil {
 				return err
@@ -128,7 +129,7 @@ func (c *capture) takeCut(ctx context.Context) (vote, error) {
 		case failing >= time.Second:
 			c.cluster.complain(err)
 		}
-		sleep(ctx, retryPause+rand.N(retryPause))
+		sleep.For(ctx, retryPause+rand.N(retryPause))
 	}
 	return vote{}, nil
 }
@@ -137,7 +138,7 @@ func (c *capture) tryCut(ctx context.Context) (vote, error) {
 	if _, err := c.cutter.Survey(ctx); err != nil {
 		return vote{}, err
 	}
-	sleep(ctx, tap.SurveyInterval)
+	sleep.For(ctx, tap.SurveyInterval)
 	if _, err := c.cutter.Survey(ctx); err != nil {
 		return vote{}, err
 	}

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/transfer"
@@ -143,7 +144,7 @@ func (w *keyWriter) sendPieces() error {
 	}
 	began := time.Now()
 	_, err := w.commander.run(w.ctx, w.unsent...)
-	sleep(w.ctx, min(time.Since(began)/2, time.Second)) // or the partition would never be idle, and its clients and backups would fall behind
+	sleep.For(w.ctx, min(time.Since(began)/2, time.Second)) // or the partition would never be idle, and its clients and backups would fall behind
 	w.unsent = nil
 	return err
 }

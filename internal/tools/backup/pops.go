@@ -11,6 +11,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -143,7 +144,7 @@ func (c *primaryClient) awaitVerdicts(ctx context.Context, p clustermap.Partitio
 		if time.Since(began) >= time.Second {
 			c.cluster.complain(fmt.Errorf("partition %d waits for a node or gateway to confirm a pop, for up to a minute", p))
 		}
-		sleep(ctx, retryPause)
+		sleep.For(ctx, retryPause)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/tap"
@@ -85,7 +86,7 @@ func (c *primaryClient) deliver(ctx context.Context, request transfer.Request, r
 		if failed.Sub(failingSince) >= time.Second {
 			c.cluster.complain(err)
 		}
-		if sleep(ctx, retryPause) {
+		if sleep.For(ctx, retryPause) {
 			if err := c.cluster.KeepUp(ctx, failed); err != nil {
 				return reply, tap.Final(err)
 			}

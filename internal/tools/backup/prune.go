@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+
+	"lanternfall.example/tallow/internal/base/sleep"
 )
 
 func (a *archiver) keepPruning(ctx context.Context) error {
-	for sleep(ctx, max(a.checkpointInterval(), cutInterval)) {
+	for sleep.For(ctx, max(a.checkpointInterval(), cutInterval)) {
 		if err := a.prune(ctx); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/repl/replica"
@@ -85,7 +86,7 @@ func await(ctx context.Context, f *tap.Follower, tailOf func(p int) *tail, ends 
 				return errors.New("it has yet to catch up with the cluster's writes")
 			case time.Since(movedAt) >= patience:
 				return fmt.Errorf("partition %d has no primary that sends its entries", p)
-			case !sleep(ctx, reachPoll):
+			case !sleep.For(ctx, reachPoll):
 				return ctx.Err()
 			}
 		}
