@@ -121,3 +121,13 @@ We suspect the rule of 150 µs, which on a disk this quick allowed one commit at
 
 Valkey's fourth run has no star, but its generator was ten times as late as in the others. In the two sound rounds the p99 is under half of 0.4.0's, and 1.3 and 1.6 times Valkey's. Two rounds don't prove either target.
 The changes stay, since they won both. They lost both starved rounds, and whether they make a starved node worse is not known.
+
+Three more rounds at 2d8f016f, with no CPU withheld, were worse. **So the p99 is not yet under half of 0.4.0's.**
+
+| round | 0.4.0 | this build |
+| --- | --- | --- |
+| 5 | 1.24, 4.58 | 0.90, 2.32 |
+| 6 | 1.21, 4.89 | 0.99, 3.04 |
+| 7 | 1.18, 4.22 | 0.88, 2.38 |
+
+A run of 11 minutes had a p99 of 28 ms and a p99.9 of 122, but is void, since the host withheld CPU. Its 13.3 million acknowledged writes were exact.
