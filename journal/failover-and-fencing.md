@@ -15,7 +15,7 @@ rather than all, our rule runs the other way: during a change only backups in *b
 ## Decisions
 
 **No leases.** Every commit and every read needs one in-sync backup, and a failover seals the primary or all of them.
-So timeouts only decide when to start. docs/failover.md has the rules.
+So timeouts only decide when to start. internal/controlplane/failover/doc.go has the rules.
 
 **The backups accuse, and all of them must.** Without the primary, a floor needs every in-sync backup's answer anyway, so
 acting on one backup's word would only turn one bad link into an outage. The controllers' own view of the primary is not

@@ -11,7 +11,7 @@ hundreds after a restore: a credit was copied without its debit, or a debit and 
 | Stop all writes, and open every snapshot at once | Not built. It needs no replay, but every node pins its old data for the whole backup, and one failover loses the instant, so a long backup of a large cluster would never end |
 | Bases at any time, then their entries, a cut, and a replay | Built. A failure costs one partition's base or one cut. An archive is the same parts, with a cut every second |
 
-[The format's page](../docs/formats.md#cuts) has the rules.
+[The format's page](../internal/tools/backup/doc.go) has the rules.
 
 ## What a hold stops
 

@@ -9,7 +9,7 @@ The machines were virtual, with 4 or 8 AMD EPYC cores and 4 GiB a core, and thei
 **Their network is the limit:** it runs through a tunnel on one of each machine's cores, which carries about 90,000 packets a second. An operation takes 3 at the game server, and 5 to 8 at the nodes.
 There were always 4,096 partitions, and no TLS. Nodes ran with `GOMAXPROCS=2` and `--link-spacing 4ms` unless stated. Every figure is from one run.
 
-Those runs predate [rounds and partners](../docs/failover.md#rounds-and-partners), which replace `--link-spacing` and have not been measured on separate machines.
+Those runs predate [rounds and partners](../internal/repl/replica/doc.go), which replace `--link-spacing` and have not been measured on separate machines.
 On one machine, twelve nodes at 3,000 game operations a second each take 3.2 packets an operation, against 3.7 before and 2.8 for an echo. Their CPU is unchanged, at twice the echo's.
 A cluster that was created by release 0.1 keeps its placement, and takes 3.5.
 

@@ -1,7 +1,7 @@
 # A home zone, and a standby
 
 A studio that loses a region had to restore a backup, which takes hours. A standby is a second cluster that follows the first, and takes over at one instant
-with its request IDs. [Regions](../docs/regions.md) is its manual, and [Failover](../docs/failover.md#a-standby) has its rules, S1 to S5.
+with its request IDs. [Regions](../docs/regions.md) is its manual, and [Failover](../internal/controlplane/failover/doc.go) has its rules, S1 to S5.
 
 ## The home
 

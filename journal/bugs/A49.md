@@ -19,7 +19,7 @@ Each run of a node now records its host and whether it was seen to end, and a fo
 
 That left copies at the same address, copies from before the last founding, and cuts that reset connections. All three come of the controllers guessing from the network. But the node can often know.
 
-It saves a record of itself with its map (`sys/host/process.go`), and the next start judges that record. [The last process](../../docs/failover.md#the-last-process) has the rule, R16.
+It saves a record of itself with its map (`sys/host/process.go`), and the next start judges that record. [The last process](../../internal/node/doc.go) has the rule, R16.
 A folder whose last process may be running takes a new disk ID. That needs nothing of the controllers, so it works under release 0.2's, after any founding, and after a rebuild of the map.
 
 | option | verdict |

@@ -3,7 +3,7 @@
 **Found by** a review. A write that panicked in a handler quarantined all three replicas at each restart, and one in `Prepare`, `Preview` or `Tx.End` ended all three processes.
 
 **Fix.** Every step that handles an entry recovers from a panic. The replica takes the entry back, stops before it and goes on logging. A primary that has run the entry copies such a replica afresh.
-If all have stopped, `tallow status` names the entry, and a restart with a fixed build replays it. These are P1 to P3 in docs/failover.md.
+If all have stopped, `tallow status` names the entry, and a restart with a fixed build replays it. These are P1 to P3 in internal/repl/replica/doc.go.
 
 ## Skips are taken out
 

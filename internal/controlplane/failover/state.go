@@ -1,14 +1,3 @@
-// Package failover decides who holds and leads each partition. It has no I/O,
-// clock or goroutines. docs/failover.md states the rules, R1 to R18, that its
-// comments cite.
-//
-// [State] is what the controllers replicate: [State.Apply] takes a [Command] and
-// enforces every rule that safety rests on. [Director] lives only on their
-// leader: it hears the nodes, keeps the timers and writes the commands. A
-// Director that is stale or wrong can cost time, never a write.
-//
-// A controller replays its log at each start, so what State.Apply does with a
-// command may change only together with the map's [clustermap.Level].
 package failover
 
 import (

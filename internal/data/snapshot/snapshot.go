@@ -1,5 +1,3 @@
-// Package snapshot is the stream in which a partition travels between nodes and into backups.
-// docs/formats.md describes its bytes.
 package snapshot
 
 import (

@@ -1,11 +1,3 @@
-// Package engine is the state machine beneath replication: it turns committed
-// log entries into changes to the store, and calls into replies.
-//
-// Around the handlers it adds all that concerns a call as a whole: request IDs,
-// versions and watches, MULTI blocks, expiry, prefetching and admission. Its state
-// after an entry depends only on the entries so far.
-//
-// Everything here runs on the node's core unless its comment says otherwise.
 package engine
 
 import (

@@ -1,6 +1,6 @@
 // Package transfer defines what `tallow backup` and `tallow restore` exchange with
 // nodes: the messages on the peer port, the stream that a backup file holds, and
-// the log entries that fill a partition. docs/formats.md describes the files.
+// the log entries that fill a partition. Package backup describes the files.
 package transfer
 
 import (

@@ -1,5 +1,3 @@
-// Package call holds what passes between a node's connections, its replicas and its engine:
-// requests, replies and log entries, and the calls that they carry.
 package call
 
 import (

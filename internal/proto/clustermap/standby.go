@@ -50,7 +50,7 @@ func IsForAnotherCluster(refusal string) bool {
 }
 
 // Standby is a cluster's place in a pair. It is zero below Level6, and at a source that has only ever been followed.
-// docs/failover.md has the rules, S1 to S5.
+// Package failover has the rules, S1 to S5.
 type Standby struct {
 	// Changed is the map version that last changed this value.
 	Changed Version `cbor:"1,keyasint,omitempty"`

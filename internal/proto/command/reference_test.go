@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -14,46 +15,51 @@ const referenceIntroduction = `# Command reference
 
 <!-- Generated from the command table: go test ./internal/proto/command -run Reference -update -->
 
-Commands behave as in Valkey 9, except as [Commands](commands.md#differences-from-valkey) says. Those marked † are Tallow's own.
-That page and [Leaderboards](leaderboards.md) explain the ones that programs use.
+Commands take the same arguments as in [Valkey](https://valkey.io/commands/), and behave as there, except as [Commands](commands.md#differences-from-valkey) says.
+` + "`COMMAND DOCS name`" + ` gives any command's summary and cost. Those marked † add data, so they get ` + "`OOM`" + ` on a [full disk](limits.md#disk-space).
 
-N is the number of elements in the values named, and M the number returned or removed. A *write* is logged and replicated.
-One that *grows* is refused with ` + "`OOM`" + ` when a [disk is full](limits.md#disk-space).
+## Valkey's commands
+
 `
 
+// plumbing names the extensions that only adapters, gateways, nodes and tools send.
+var plumbing = strings.Fields(
+	"blockstep catalog ifunchanged ifwatched shelve shelved swapcatalog watchid watchtoken xload zchanges zpage")
+
 func reference() string {
-	var page, leftOut strings.Builder
-	page.WriteString(referenceIntroduction)
+	var valkeys, own, leftOut strings.Builder
+	var internal []string
 	for _, f := range families {
-		if len(f.rows) > 0 {
-			fmt.Fprintf(&page, "\n## %s\n\n| command | kind | cost | what it does |\n| --- | --- | --- | --- |\n", f.title)
-		}
+		var names []string
 		for _, r := range f.rows {
-			spec := byName[r.Name]
-			usage := "`" + strings.TrimSpace(strings.ToUpper(spec.Name)+" "+strings.ReplaceAll(spec.Syntax, "|", `\|`)) + "`"
-			if spec.Is(Extension) {
-				usage += " †"
+			switch spec := byName[r.Name]; {
+			case !spec.Is(Extension):
+				names = append(names, mention(spec, ""))
+			case slices.Contains(plumbing, spec.Name):
+				internal = append(internal, mention(spec, ""))
+			default:
+				fmt.Fprintf(&own, "- %s: %s\n", mention(spec, spec.Syntax), spec.Summary)
 			}
-			fmt.Fprintf(&page, "| %s | %s | %s | %s |\n", usage, kindOf(spec), spec.Complexity, spec.Summary)
+		}
+		if len(names) > 0 {
+			fmt.Fprintf(&valkeys, "- **%s:** %s\n", f.title, strings.Join(names, ", "))
 		}
 		if f.leftOut.Names != "" {
-			fmt.Fprintf(&leftOut, "| %s | %s |\n", f.leftOut.Family, strings.ToUpper(strings.ReplaceAll(f.leftOut.Names, " ", ", ")))
+			fmt.Fprintf(&leftOut, "- %s: %s\n", f.leftOut.Family, strings.ToUpper(strings.ReplaceAll(f.leftOut.Names, " ", ", ")))
 		}
 	}
-	return page.String() + "\n## Left out\n\nEach of these gets an error that names its family.\n\n| family | commands |\n| --- | --- |\n" + leftOut.String()
+	return referenceIntroduction + valkeys.String() +
+		"\n## Tallow's own\n\n" + own.String() +
+		"\nThese are for adapters, gateways, nodes and tools: " + strings.Join(internal, ", ") + ".\n" +
+		"\n## Left out\n\nEach of these gets an error that names its family.\n\n" + leftOut.String()
 }
 
-func kindOf(spec *Spec) string {
-	switch {
-	case spec.Is(MayGrow):
-		return "write, grows"
-	case spec.Is(Write):
-		return "write"
-	case spec.Is(Read):
-		return "read"
-	default:
-		return ""
+func mention(spec *Spec, syntax string) string {
+	text := "`" + strings.TrimSpace(strings.ToUpper(spec.Name)+" "+syntax) + "`"
+	if spec.Is(MayGrow) {
+		text += "†"
 	}
+	return text
 }
 
 func TestReferenceIsCurrent(t *testing.T) {

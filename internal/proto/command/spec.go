@@ -1,9 +1,3 @@
-// Package command describes every command that Tallow knows, in one table, and
-// turns a client's arguments into the payload that the replicated log carries.
-//
-// Routing, ONCE, the out-of-memory refusal, COMMAND and docs/command-reference.md all
-// read the same row. The code that runs a row lives in package handler, so that
-// clients can import this package without the storage engine.
 package command
 
 import "lanternfall.example/tallow/internal/proto/clustermap"

@@ -1,10 +1,3 @@
-// Package peer makes the authenticated links between nodes, controllers and
-// admin commands.
-//
-// [Dial] and [Listener.Serve] both yield a [Conn] whose other end has proved
-// that it knows the cluster secret. A Conn carries checksummed frames, or a byte
-// stream cut into such frames. A [Queue] sends on one without ever blocking.
-// docs/formats.md describes the bytes.
 package peer
 
 import (

@@ -3,7 +3,7 @@
 // It keeps the logs of a partition's replicas alike, says which entries are committed, and proves that a read was current.
 // Entries are opaque to it. The layer above, package serve in a node, proposes them and applies them. The protocol has no
 // I/O, clock or goroutine of its own, so the simulator runs the same code as a node. Comments cite its rules by number, R1 to
-// R19, B1 to B4 and P1 to P3, and docs/failover.md lists them.
+// R19 in package failover, and B1 to B4 and P1 to P3 below.
 //
 // # How it is driven
 //
@@ -63,4 +63,72 @@
 //
 // The same links carry three things for the layer above, none of which decides a commit: each node's free space (capacity.go),
 // claims on that space (claims.go), and which replies of pops a primary has released (releases.go).
+//
+// # Rounds and partners
+//
+// A node sends to a peer in rounds: one frame for all their partitions, one sync on each side, and one frame back. A busier link
+// thus sends larger frames, not more of them. A hot partition's entries wait for no round.
+//
+// Entries go to all backups, and commit with the fastest quorum, so a slow or distant backup delays nothing. If a slower link is
+// still in its round when an entry commits, it gets another frame at once (R19).
+//
+// A read is confirmed by a quorum alone, so each node picks as few fast peers as cover its partitions. These are its partners. It
+// asks another backup if one is late. The round for a large batch of reads leaves while they run.
+//
+// # Reads at backups
+//
+// A backup shows only a state that the primary had while the read waited. So reads at all replicas fit one order.
+//
+//   - B1: After a read arrives, the backup asks the primary for its read index, the last entry that it has applied. It runs the
+//     read once it has applied as much. Without it, a read would miss an acknowledged write.
+//   - B2: Only a serving primary answers, and it confirms the index as it would a read. The question counts as its sender's echo.
+//     Without it, a deposed primary would vouch for stale data.
+//   - B3: A backup runs no read while it has applied more than the primary is known to have. Without it, a later read at the
+//     primary could go back in time.
+//   - B4: The read runs at the time that the primary gave. One that meets an overdue key or a lock is redirected. Without it, an
+//     expired key, or half a block, could show.
+//
+// # Entries that panic
+//
+// A panic may happen on one replica only, so it can't be a command's outcome. The replica undoes the command, stops applying, and
+// goes on logging.
+//
+//   - P1: A replica never answers or skips an entry that panics. A request that waited for it gets UNKNOWN. Without it, replicas
+//     would differ, or an acknowledged write would vanish.
+//   - P2: A replica that has stopped does not serve, and a primary resigns. Without it, one bad copy would stop the partition.
+//   - P3: A primary that has run the entry sends a fresh copy to each replica that stopped before it. Without it, the partition
+//     would stay a copy short.
+//
+// A panic in a read, or before a write is logged, costs only that reply. One while the store saves a partition's changes can't be
+// undone, so the node restarts in place. It then stops that replica before its unsaved entries, and serves the others.
+//
+// # Messages
+//
+// Two nodes share one link for all their partitions. Each link frame holds one or more of these frames, each behind its length.
+// Every field is a varint.
+//
+//	format=1  receiver's incarnation  health  message...
+//
+// health has bit 0 set if the sender does not hear the receiver, and bit 1 if its disk is stalled. A frame without messages is a
+// heartbeat. A link that is silent for 3 s is dialled again.
+//
+// A message starts with its kind. message.go lists the fields in order.
+//
+//   - 2 probe (from primary): Describe your log.
+//   - 3 hello (from backup): Where its log starts, where each epoch in it ends, and how far it has applied.
+//   - 4 append (from primary): The commit position, the previous position, and entries.
+//   - 5 ack (from backup): How far it has synced and applied.
+//   - 6 ask, 14 echo (from either): A round that confirms reads. The echo has the version and era of the last map that changed
+//     the sender's partitions.
+//   - 8 pulse (from either): How fast the sender is, by which a slow machine is found.
+//   - 9 room (from either): The space left on its disk, and for sorted sets.
+//   - 10 unready ack (from backup): As 5, and it could not take over at once.
+//   - 11 applied append (from primary): As 4, and it has applied up to the commit position.
+//   - 12 query, 13 index (from backup, primary): How far a backup must have applied to answer a read.
+//   - 15 claim, 16 promise (from primary, backup): Disk space to set aside for a write, or the entry that frees it; and whether
+//     the backup has it.
+//   - 17 release, 18 its ack (from primary, backup): The version up to which the replies of provisional pops may leave; and what
+//     the backup knew before.
+//   - 19 mark (from any): How far the sender's log is synced.
+//   - 20 release, 21 its ack (from primary, backup): As 17 and 18, with the pops that are excepted. From level 6.
 package replica

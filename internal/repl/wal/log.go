@@ -1,17 +1,3 @@
-// Package wal is a node's write-ahead log, shared by all its partitions so that
-// one synced write commits for all of them.
-//
-// The log is a chain of files, each with a row of records and a ring for copies of the newest. Three parties share
-// a [Log], under a mutex that is never held during I/O:
-//
-//   - The node's core adds records to a buffer and to the index (append.go, index.go). It commits what has gathered
-//     by starting one write to the ring, and may have several in flight (commit.go, ring.go, pace.go).
-//   - The scribe writes the rows, mostly behind the commits and many at a time (scribe.go).
-//   - The janitor trims old segments and readies the next ones, so that a commit
-//     only ever overwrites blocks that the file system has already placed (janitor.go).
-//
-// record.go has the bytes, files.go the file names, and recover.go and resume.go the way
-// back from a crash. docs/formats.md describes the format.
 package wal
 
 import (

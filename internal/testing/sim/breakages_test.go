@@ -1,6 +1,6 @@
 package sim
 
-// A breakage is one way to violate one of the rules in docs/failover.md. It lists the hooks of package broken
+// A breakage is one way to violate one of the rules of packages failover and replica. It lists the hooks of package broken
 // that it switches on, and goes by the name of the first.
 type breakage []string
 

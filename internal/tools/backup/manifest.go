@@ -1,16 +1,3 @@
-// Package backup copies a running cluster into a folder or a bucket (location.go), and fills an empty
-// cluster from there.
-//
-// take.go and restore.go are the two commands. Both reach each partition's primary
-// through a primaryClient, which follows failovers and moves. manifest.go and file.go
-// are the folder's format, and package transfer is what nodes see of all this.
-//
-// A backup is of one instant. capture.go gathers each partition's base (base.go), the entries after
-// it (follow.go, spool.go) and a cut (cut.go). rebuild.go then replays the entries up to that cut.
-// Several runs can share one (share.go): they agree on the cut (agree.go) through the location (board.go), and each resumes from its journal.go.
-//
-// An archive (archive.go, segment.go) is the same parts, with a cut every second. archiver.go writes it, from a
-// track for each partition, archivecheck.go watches its files, and unpack.go makes a backup of any of its cuts.
 package backup
 
 import (
