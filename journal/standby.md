@@ -63,7 +63,10 @@ But locks, grants, audits, message IDs and the halt after a panic all use an ent
 | The standby is promoted, and the source then follows | The source follows first | The source alone then decides whether a switch is called off, by one compare-and-set |
 | The standby's controller drives a switch | The command does | A stored wish to switch would fire when a broken link came back. The price is that a killed command leaves writes stopped until it is run again |
 | `forget` empties a standby | It serves its copy | That may be the only one left |
-| An old source needs a flag to follow | It needs none | `--accept-data-loss` has given up those writes, and only its own successor is accepted |
+
+`follow` at first needed no flag at an old source, since `promote --accept-data-loss` had given up its last writes. But that consent is for a source that is gone, and one that is back may have the only copy of hours of writes.
+The controllers now refuse any `follow` that may drop writes which its source lacks, and name them, until it has that flag too. That also covers a second standby that was ahead of the promoted one, and one whose source has gone back to old folders.
+An old source is refused even if it took nothing after the instant. Its map can't show that, and its restart has logged markers anyway.
 
 A fresh cluster is closed and counted as for a restore before it follows, so no write slips between the count and the discard.
 

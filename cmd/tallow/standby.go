@@ -28,12 +28,13 @@ func (f adminFlags) standbyOptions() (standby.Options, error) {
 }
 
 type followCommand struct {
-	Source controllerList `arg:"" name:"source-controllers" help:"The controllers of the cluster to follow."`
-	Admin  adminFlags     `embed:""`
+	Source         controllerList `arg:"" name:"source-controllers" help:"The controllers of the cluster to follow."`
+	Admin          adminFlags     `embed:""`
+	AcceptDataLoss bool           `typed:"" help:"Drop the writes that this cluster has and that one lacks, as an old source does after a promotion without it."`
 }
 
 func (followCommand) Help() string {
-	return `The cluster needs as many partitions as the source, nodes with as much --memory, and no keys. A source whose standby has been promoted may follow that one, and gives up the writes that it took after the instant. The command returns once there is an instant to promote to. Example:
+	return `The cluster needs as many partitions as the source, nodes with as much --memory, and no keys. A source whose standby has been promoted may follow that one with --accept-data-loss, and drops the writes that it took after the instant. The command returns once there is an instant to promote to. Example:
 
   tallow standby follow 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000 --controllers 10.1.0.1:7000`
 }
@@ -43,7 +44,7 @@ func (c followCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := standby.Follow(ctx, options, c.Source)
+	cluster, err := standby.Follow(ctx, options, c.Source, c.AcceptDataLoss)
 	if err == nil {
 		fmt.Println("standby:", cluster.Status().Standby.Summary())
 	}

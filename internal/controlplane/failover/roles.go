@@ -37,6 +37,8 @@ type Follow struct {
 	Closed uint64 `cbor:",omitempty"`
 	// Last is set in a switch. It is the cluster's own last cut, which its successor has as its instant.
 	Last *clustermap.Cut `cbor:",omitempty"`
+	// AcceptsLoss lets the cluster drop writes that the source lacks.
+	AcceptsLoss bool `cbor:",omitempty"`
 }
 
 // Promote makes a standby take writes, from its instant on.
@@ -156,6 +158,26 @@ func hasSucceeded(m *clustermap.Map, source *SourceMap) bool {
 	return theirs.Peer == predecessor && theirs.Term > own.Term || own.Role == clustermap.Replaced && own.Peer == source.Settings.Cluster
 }
 
+// DroppedByFollowing names the writes that a cluster may have and a related source lacks, or is empty if there are none.
+func DroppedByFollowing(m *clustermap.Map, source *SourceMap) string {
+	own, theirs := &m.Standby, source.Settings.Standby
+	promotedTo := control.FormatInstant(theirs.Promotion.Instant)
+	switch {
+	case own.Role != clustermap.Follows && theirs.Peer == m.Cluster:
+		return "every write that it took after " + promotedTo + ", the instant to which its standby was promoted"
+	case own.Role != clustermap.Follows:
+		return "every write that it took after the instant to which its standby was promoted"
+	case own.Instant == nil:
+	case own.Peer == source.Settings.Cluster:
+		if source.hasGoneBack(own.Source) {
+			return "the writes up to " + control.FormatInstant(own.Instant.Time) + " that its source has lost by going back to old folders"
+		}
+	case !theirs.Promotion.Switched && own.Instant.Time > theirs.Promotion.Instant:
+		return "the old source's writes from " + promotedTo + " to " + control.FormatInstant(own.Instant.Time) + ", which the promoted cluster lacks"
+	}
+	return ""
+}
+
 func (e *edit) follow(order *Follow) error {
 	if order.Last != nil {
 		return e.handOverCluster(order)
@@ -168,6 +190,11 @@ func (e *edit) follow(order *Follow) error {
 		return errors.New("a restore has come between; finish it, or run `tallow restore --abandon`")
 	case mustBeEmpty:
 		e.changeMap().Restore = clustermap.Restore{Step: restore.Step + 1, Ended: restore.Attempt}
+	case !order.AcceptsLoss:
+		if dropped := DroppedByFollowing(e.Map, order.Source); dropped != "" {
+			return fmt.Errorf("this cluster would drop %s; nothing has changed; give --accept-data-loss to go on, "+
+				"or save them first: keep clients away, and run `tallow standby forget` and `tallow backup` here", dropped)
+		}
 	}
 	own := e.Map.Standby
 	isRepeat := own.Role == clustermap.Follows && own.Peer == order.Source.Settings.Cluster

@@ -41,6 +41,18 @@ func (s *script) followOrder(source *script) StandbyOrder {
 	return StandbyOrder{Follow: &Follow{Source: SourceMapOf(source.state.Map), Seeds: []string{"source"}, Closed: s.state.Map.Restore.Attempt}}
 }
 
+// followAtALoss has the cluster refuse to follow, with the reason, until the order accepts the loss.
+func (s *script) followAtALoss(source *script, dropped string) {
+	s.Helper()
+	order, before := s.followOrder(source), s.state.Map
+	if err := s.orderTwice(order); err == nil || !strings.Contains(err.Error(), dropped) || s.state.Map != before {
+		s.Fatalf("got %v, and map %d after %d; want a refusal with %q", err, s.state.Map.Version, before.Version, dropped)
+	}
+	order.Follow.AcceptsLoss = true
+	s.expectRole(s.orderTwice(order), clustermap.Follows)
+	s.expectRole(s.orderTwice(s.followOrder(source)), clustermap.Follows) // a repeat drops nothing more
+}
+
 // newPair returns a standby whose replicas have all been emptied.
 func newPair(t *testing.T) (source, standby *script) {
 	source = newRegion(t, 1)
@@ -215,7 +227,7 @@ func TestASourceOnOldFoldersIsFollowedOnlyOnAnOrder(t *testing.T) {
 	if standby.expectInstant(5); !strings.Contains(standby.director.PeerTrouble(), "old folders") {
 		t.Errorf("the trouble is %q", standby.director.PeerTrouble())
 	}
-	standby.expectRole(standby.orderTwice(standby.followOrder(old)), clustermap.Follows)
+	standby.followAtALoss(old, "the writes up to 1970-01-01T00:00:00.005Z")
 	if standby.standby().Instant != nil || !standby.partition().Replicas[0].Discard {
 		t.Errorf("it keeps %v and %+v", standby.standby().Instant, standby.partition())
 	}
@@ -266,11 +278,37 @@ func TestAnOldSourceIsReplacedAndFollowsWithItsLogs(t *testing.T) {
 	if standby.pass(idleReviewInterval); len(OwedNotices(standby.state.Map)) > 0 {
 		t.Error("the successor goes on telling it")
 	}
-	source.expectRole(source.orderTwice(source.followOrder(standby)), clustermap.Follows)
+	source.followAtALoss(standby, "every write that it took after 1970-01-01T00:00:00.005Z")
 	source.expectRole(source.orderTwice(notice), clustermap.Follows)
 	if source.standby().Instant != nil || source.partition().Replicas[0].Discard {
 		t.Errorf("it has %v and %+v", source.standby().Instant, source.partition())
 	}
+}
+
+func TestASourceThatHasNotHeardOfItsSuccessorFollowsOnlyAtALoss(t *testing.T) {
+	source, standby := newPair(t)
+	standby.catchUp(source, 5)
+	standby.expectRole(standby.orderTwice(standby.promoteOrder(0)), clustermap.Promoting)
+	source.followAtALoss(standby, "every write that it took after 1970-01-01T00:00:00.005Z")
+}
+
+func TestASecondStandbyLosesSomethingOnlyIfItWasAheadOfAnHeir(t *testing.T) {
+	source, heir := newPair(t)
+	level, ahead := newStandby(t, 3, source), newStandby(t, 4, source)
+	heir.catchUp(source, 5)
+	level.catchUp(source, 5)
+	ahead.catchUp(source, 6)
+	heir.expectRole(heir.orderTwice(heir.promoteOrder(0)), clustermap.Promoting)
+	level.expectRole(level.orderTwice(level.followOrder(heir)), clustermap.Follows)
+	ahead.followAtALoss(heir, "from 1970-01-01T00:00:00.005Z to 1970-01-01T00:00:00.006Z")
+
+	// A source that yields takes no writes, so its later cuts have nothing more.
+	source, heir = newPair(t)
+	ahead = newStandby(t, 3, source)
+	heir.catchUp(source, 5)
+	ahead.catchUp(source, 7)
+	heir.expectRole(heir.orderTwice(source.handOver(heir, 6)), clustermap.Promoting)
+	ahead.expectRole(ahead.orderTwice(ahead.followOrder(heir)), clustermap.Follows)
 }
 
 func TestAForgottenStandbyKeepsItsInstantAndTellsNobody(t *testing.T) {
@@ -341,7 +379,7 @@ func TestAnOldSourceIsToldByWhicheverClusterServes(t *testing.T) {
 
 	next.expectRole(next.orderTwice(heir.handOver(next, 7)), clustermap.Promoting)
 	old.expectRole(old.orderTwice(next.notice(0)), clustermap.Replaced)
-	old.expectRole(old.orderTwice(old.followOrder(next)), clustermap.Follows)
+	old.followAtALoss(next, "every write that it took after the instant")
 	if next.expectRole(next.orderTwice(next.forgetOrder()), clustermap.Promoting); len(OwedNotices(next.state.Map)) > 0 {
 		t.Error("it has not forgotten the old source")
 	}

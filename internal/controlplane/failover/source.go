@@ -22,7 +22,7 @@ func SourceMapOf(m *clustermap.Map) *SourceMap {
 	settings := m.Since(0)
 	settings.Nodes, settings.Partitions, settings.RollCall = nil, nil, nil
 	own := &m.Standby
-	settings.Users, settings.Standby = &m.Users, &clustermap.Standby{Role: own.Role, Term: own.Term, Peer: own.Peer, Seeds: own.Seeds, Untold: own.Untold}
+	settings.Users, settings.Standby = &m.Users, &clustermap.Standby{Role: own.Role, Term: own.Term, Peer: own.Peer, Seeds: own.Seeds, Promotion: own.Promotion, Untold: own.Untold}
 	routes := &clustermap.Source{Version: m.Version, Generation: m.Generation(), Clock: m.LoggedClock(), Hold: m.ResendHold()}
 	for _, node := range m.Nodes {
 		routes.PeerAddrs = append(routes.PeerAddrs, node.PeerAddr)
@@ -62,7 +62,7 @@ func CheckSource(m *clustermap.Map, source *SourceMap) error {
 	case source.Settings.Level > m.Level:
 		return errSourceIsNewer
 	case source.hasGoneBack(m.Standby.Source):
-		return errors.New("the source has gone back to old folders; promote this cluster, or run `tallow standby follow` again to copy everything anew")
+		return errors.New("the source has gone back to old folders; promote this cluster, or run `tallow standby follow --accept-data-loss` to copy everything anew")
 	case theirs.Role == clustermap.Follows:
 		return errors.New("the source is a standby too; if a switch was interrupted, run its `tallow standby promote` again")
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/tools/admin"
@@ -45,9 +46,9 @@ func startRegions(t *testing.T, sourceNodes, standbyNodes int, env ...string) (s
 	return start(sourceNodes), start(standbyNodes)
 }
 
-func (r *region) follow(source *region) {
+func (r *region) follow(source *region, flags ...string) {
 	r.t.Helper()
-	r.MustRun("standby", "follow", source.ControllerList())
+	r.MustRun(append([]string{"standby", "follow", source.ControllerList()}, flags...)...)
 	r.ownLog = map[*process]int{}
 	for _, node := range r.Nodes {
 		r.ownLog[node] = len(node.Log())
@@ -360,7 +361,8 @@ func TestResendsCountOnceAfterTheSourceIsLost(t *testing.T) {
 	source.StartAll()
 	source.expectRefusal("has been replaced")
 	standby.expect(":0", "EXISTS", "stray")
-	source.follow(standby)
+	source.expectError("would drop every write that it took after "+control.FormatInstant(instant.UnixMilli()), "standby", "follow", standby.ControllerList())
+	source.follow(standby, "--accept-data-loss")
 	source.expectSameData(standby)
 }
 

@@ -59,7 +59,7 @@ func (c *Cluster) roleTrouble() string {
 	case c.Standby.Role == clustermap.Yielding:
 		return "writes are stopped for a switch; if it was interrupted, run `tallow standby promote --controllers " + peer + "` again, or `tallow standby forget` here"
 	case c.Standby.Role == clustermap.Replaced:
-		return "its standby has been promoted, so it serves nothing; to make it that one's standby, run `tallow standby follow " + peer + "`"
+		return "its standby has been promoted, so it serves nothing; to drop its last writes and make it that one's standby, run `tallow standby follow --accept-data-loss " + peer + "`"
 	case c.Standby.Role == clustermap.Follows && c.Standby.Instant == nil:
 		return "the standby has no instant yet: " + c.StandbyObstacle()
 	}

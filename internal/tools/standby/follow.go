@@ -45,7 +45,8 @@ func submit(ctx context.Context, client *admin.Client, order failover.StandbyOrd
 }
 
 // Follow makes the cluster a standby, and waits until it has a new instant. It goes on following if ctx ends.
-func Follow(ctx context.Context, o Options, seeds []string) (*admin.Cluster, error) {
+// It drops writes that the source lacks only if acceptLoss says so.
+func Follow(ctx context.Context, o Options, seeds []string, acceptLoss bool) (*admin.Cluster, error) {
 	client, sourceClient := admin.NewClient(o.Controllers, o.Credentials), admin.NewClient(seeds, o.Credentials)
 	defer client.Close()
 	defer sourceClient.Close()
@@ -57,7 +58,7 @@ func Follow(ctx context.Context, o Options, seeds []string) (*admin.Cluster, err
 	if err != nil {
 		return nil, fmt.Errorf("the source at %s: %w", strings.Join(seeds, ","), err)
 	}
-	order := &failover.Follow{Source: failover.SourceMapOf(source.Map), Seeds: seeds}
+	order := &failover.Follow{Source: failover.SourceMapOf(source.Map), Seeds: seeds, AcceptsLoss: acceptLoss}
 	mustBeEmpty, err := failover.CheckFollow(own.Map, order.Source)
 	if err != nil {
 		return nil, err
@@ -72,8 +73,11 @@ func Follow(ctx context.Context, o Options, seeds []string) (*admin.Cluster, err
 			return nil, err
 		}
 		err = backup.GiveUpEmpty(ctx, backup.Options{Controllers: o.Controllers, Credentials: o.Credentials, Parallel: 16, Patience: time.Minute, Progress: o.Progress}, give)
-	} else if err = give(0); err == nil && own.Standby.Role != clustermap.Follows {
-		o.Progress("the cluster gives up whatever it took after the instant at which its standby was promoted")
+	} else {
+		dropped := failover.DroppedByFollowing(own.Map, order.Source)
+		if err = give(0); err == nil && dropped != "" {
+			o.Progress("the cluster drops " + dropped)
+		}
 	}
 	if err != nil {
 		return nil, err
