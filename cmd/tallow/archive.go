@@ -24,7 +24,17 @@ type archiveCommand struct {
 func (archiveCommand) Help() string {
 	return `Copies every partition, and then stores each second's writes, until it is stopped. It prints "ready" once there is an instant to restore. Started again, it goes on where it was. Example:
 
-  tallow archive s3://lanternfall/history --keep 72h --controllers 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000`
+  tallow archive s3://lanternfall/history --keep 72h --controllers 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000
+
+A deleted value stays up to a day longer than --keep, and with --once for the time of two runs more. Catching up after an
+outage can take 700 MiB of memory. Every partition is copied again, with no need for a restart, if the cluster has gone back
+to old folders, its map has been rebuilt, or release 0.3 wrote the last segment. Earlier instants stay restorable.
+
+The archiver keeps looking for missing files, and reads back those of the newest instant as it starts and at least once a
+day. It reads older ones in a 20th of its time, which in a large archive can take longer than --keep.
+
+If the archive ends before a pop without a request ID is decided, that pop is left out if its reply was still at the primary,
+or was withdrawn within 250 ms. Otherwise it counts as done.`
 }
 
 func (c archiveCommand) Run(ctx context.Context) error {

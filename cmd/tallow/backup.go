@@ -54,7 +54,14 @@ func (backupCommand) Help() string {
 	return `The cluster serves throughout, and each node sends at its --copy-rate at most. The backup is of one instant across all partitions, with every write that was acknowledged before it was begun. If the command is interrupted, run it again, and it goes on. Examples:
 
   tallow backup /backups/monday --controllers 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000
-  tallow backup s3://lanternfall/monday --share 2/4 --work-dir /scratch`
+  tallow backup s3://lanternfall/monday --share 2/4 --work-dir /scratch
+
+Shares need the same S3 prefix, or a shared folder with working locks. The last to finish prints "backed up", and until then
+the backup cannot be restored. Each node keeps up to 4 GiB of the log that the backup has yet to read.
+
+A pop, GETSET or the like without a request ID may be under way at the instant. It is left out if its node or gateway then
+withdraws it. The backup waits to learn that, for up to a minute if that process has just failed, and otherwise counts it as
+done.`
 }
 
 func (c backupCommand) Run(ctx context.Context) error {

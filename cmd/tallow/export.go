@@ -21,7 +21,22 @@ func (exportCommand) Help() string {
 	return `Copies every key to a Valkey and compares the two, which needs Tallow's writers to be stopped. Or writes JSON Lines, with each key as of one instant, while they go on. Examples:
 
   tallow export --to 10.0.0.9:6379 --seeds 10.0.0.1:6400
-  tallow export --jsonl season.jsonl`
+  tallow export --jsonl season.jsonl
+
+The user must be able to read every key, and a Valkey's clock must agree with Tallow's.
+
+A JSON line has key, type and any expires_at, and these fields:
+
+  string  value
+  hash    field, value, and any field_expires_at
+  set     member
+  list    index, value
+  zset    index from the lowest score, member, and score: a number, "inf" or "-inf"
+  stream  id, and fields, a list of objects with field and value; groups are left out
+
+Times are Unix milliseconds. Text that is not UTF-8 comes in base64, as key_base64, value_base64 and so on. A stream, or a
+hash's list of expiries, that is too long for one call is read in pages. The export fails if such a stream keeps losing
+entries or changing its expiry, or such a hash keeps changing.`
 }
 
 func (c exportCommand) Run(ctx context.Context) (err error) {

@@ -48,7 +48,9 @@ as --user, who should have all permissions.
 Examples:
 
   tallow gateway --listen 127.0.0.1:6379 --seeds 10.0.0.1:6400,10.0.0.2:6400
-  TALLOW_PASSWORD=... tallow gateway --listen :6379 --seeds n1:6400,n2:6400 --tls-cert gw.pem --tls-key gw.key --tls-ca ca.pem`
+  TALLOW_PASSWORD=... tallow gateway --listen :6379 --seeds n1:6400,n2:6400 --tls-cert gw.pem --tls-key gw.key --tls-ca ca.pem
+
+KEYS and SCAN get --request-timeout for each page, and a reply that has begun to arrive may take longer.`
 }
 
 func (c *gatewayCommand) Run(ctx context.Context, logger *slog.Logger) error {

@@ -22,7 +22,9 @@ their reads from an exact copy. Clients need no setting. The command returns whe
 and the change goes on if it is interrupted. Examples:
 
   tallow hot season:7 --edges 24
-  tallow hot season:7 --edges auto`
+  tallow hot season:7 --edges auto
+
+Each slot prepares four keys, and a fifth replaces the oldest. The key's partition needs a slot without edges.`
 }
 
 func (c hotCommand) Run(ctx context.Context) error {

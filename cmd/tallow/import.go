@@ -32,7 +32,30 @@ func (importCommand) Help() string {
 With --follow it copies a snapshot into an empty Tallow, and then keeps up with the source's writes, as a replica does. To cut over, stop the writers and send it one SIGINT or SIGTERM. It verifies the copy, and exits with 0 when Tallow is ready for them. Examples:
 
   tallow import --from 10.0.0.9:6379 --seeds 10.0.0.1:6400 --follow
-  TALLOW_FROM_PASSWORD=... tallow import --from rediss://default:@cache.internal:6380/2 --replace`
+  TALLOW_FROM_PASSWORD=... tallow import --from rediss://default:@cache.internal:6380/2 --replace
+
+Use rediss:// for TLS, without client certificates. A cluster must then announce names or addresses that its certificates
+have, as with cluster-preferred-endpoint-type hostname. If the source's clock is over a second from Tallow's, keys and fields
+keep the time that they had left.
+
+Without --follow, it reports a key as SKIPPED if it has a module's type or is past a limit, EXTRA if only Tallow has it, KEPT
+if Tallow held another value, and DIFFERENT if the copy doesn't match. WARNING means that other databases have keys.
+--replace leaves a frozen key alone, and needs room for both values of a large one.
+
+For --follow, the source's user must be able to read, and to run PSYNC, REPLCONF, INFO, TIME, SELECT, MULTI, EXEC and
+CLUSTER. The source counts the import in WAIT, like any replica, but FAILOVER never picks it. This machine needs memory for
+the names of keys that expire. The cutover waits for as long as the source is written to. A second signal ends the import
+with an error, and so does a last comparison that has failed for a minute.
+
+Under Sentinel, name the master or a replica. The import asks every server that replicates with it, with the same login,
+whether one has been promoted, and does not cut over while two are masters. If it can't ask one, other than a master whose
+successor it follows, it says so at its start, and finishes with an error. The copy is then good only if ROLE shows that
+neither that server nor a replica of it was promoted.
+
+Some results are fetched whole from the source: what SORT or a geo search stores, the outcome of a range by name if the
+scores differ, and a hash in which an expired field may have decided a command's outcome. If the source loses writes, the
+error names any key that was waiting for that, and so has an earlier value. PUBLISH is not passed on, nor what Valkey tells
+no replica, such as a consumer's rereading of its pending entries, or the padding by a BITFIELD that fails.`
 }
 
 func (c importCommand) Run(ctx context.Context) (err error) {

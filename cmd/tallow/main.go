@@ -3,6 +3,21 @@
 // Each subcommand has its own file, which holds only flags and wiring. Its Run
 // method may ask for a context.Context, which SIGINT or SIGTERM cancels, and
 // for a *slog.Logger. Its Help method gives examples.
+//
+// # Settings
+//
+// A value that could mean two things is refused, with the reason:
+//
+//   - a number such as 0x10 or 4,096, a size with a comma, or a duration without a unit;
+//   - a list that names one controller twice;
+//   - a machine, zone or node name with quotes or invisible characters, or a node name that differs from another only in case;
+//   - a URL, host:path or "-" in place of a file or folder;
+//   - an empty security setting, or a password with space around it;
+//   - a single-valued flag given twice, or a TALLOW_ variable that no command knows, other than those that Kubernetes sets for a
+//     service.
+//
+// By default a node's --memory is at most three quarters of the machine's or container's memory, and a gateway's --buffers three
+// eighths.
 package main
 
 import (

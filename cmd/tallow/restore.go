@@ -29,7 +29,15 @@ With --match the cluster stays in use. The command shows what it will overwrite,
   tallow restore /backups/monday --controllers 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000
   tallow restore s3://lanternfall/history --until 2027-01-08T14:03:00Z --match season:7
   tallow restore /backups/monday --check
-  tallow restore --abandon`
+  tallow restore --abandon
+
+Run a restore again, too, if "tallow recover" has forced a partition meanwhile, or if it has stopped with OOM after 30 s on a
+full disk. With another backup or instant it starts over. While the archiver runs, give all shares the same --until, or one
+that finds a newer instant is refused. A time before the archive's start is refused too. A stored reply of over a 32nd of a
+node's memory is not restored, so its retry gets DROPPED.
+
+With --match, a large key is built under a name that starts with tallow-restore:. What an interrupted run leaves there
+expires in 10 minutes, and is not exported.`
 }
 
 func (c restoreCommand) Run(ctx context.Context) error {

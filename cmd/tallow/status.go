@@ -19,7 +19,9 @@ func (statusCommand) Help() string {
 every controller votes, and no other problem is listed. Notices leave the exit status alone. Examples:
 
   tallow status
-  tallow status --controllers 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000 --json`
+  tallow status --controllers 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000 --json
+
+In JSON, can_lose_machines and survives_zone_loss say what the cluster can bear now.`
 }
 
 func (c statusCommand) Run(ctx context.Context) error {

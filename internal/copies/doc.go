@@ -52,4 +52,17 @@
 //
 // Each pull says how many members the set has, and the bytes of their names. An audit fetches a page from a replica, brings it up to the
 // copy's version with the ring, and compares. A copy that fails either is thrown away.
+//
+// # What a gateway's operator can notice
+//
+//   - A read behind 16 waiting commands of its connection comes from the primary. While a --copy-source fails, pulls go there
+//     too.
+//   - A connection's ranks, scores, short pages and ZINCRBYs with request IDs keep their order without waiting for each other.
+//     Any other write waits for the reads before it, and those behind wait for it. So do all while scripts write to the board's
+//     slot, or if the copy pulls from another.
+//   - A copy is filled again if its key is replaced, if one command changes over 4 MiB of it, or if it falls behind by an eighth
+//     of the board's memory or 32 MiB of changes. Each replica keeps those latest changes of every sorted set above 1 MiB, within
+//     its --memory.
+//   - An audit compares 5,000 members a second. The metrics that start with tallow_gateway_cop and tallow_edge_cop show that, and
+//     why a board has no copy.
 package copies

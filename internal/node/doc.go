@@ -37,4 +37,21 @@
 //   - Other hardware, another lock file, or that the process is still there: Counts as empty.
 //   - Neither, as after a reboot with no hardware ID: Counts as empty if its host has changed, and the controllers saw the last
 //     process fall silent.
+//
+// # Marks
+//
+// Marks are kept in a directory named tallow-marks-UID, which has those of the last 1,024 folders. They also show a folder that
+// has run elsewhere. If a recovery is forced on old folders, the newer ones count as old instead.
+//
+// # Data of older releases
+//
+// After an upgrade from 0.3, each partition is audited as soon as all its replicas are in sync, and again until they agree. A
+// hash with wrong counts is counted anew, and the node logs its name. If the copies then differ only in hashes, with no majority,
+// the backups take the primary's copy, one at a time.
+//
+// For folders of release 0.2, the length of a stop counts from their last write. After the cluster's time has gone back, data
+// from release 0.1 refuses clients' own request IDs until its old time comes.
+//
+// Of this release and one before 0.4.0, whichever node or tool is started second exits with the reason, and a controller logs it.
+// An old gateway logs it, and serves only its own user, without pub/sub.
 package node

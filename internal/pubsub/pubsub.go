@@ -1,14 +1,3 @@
-// Package pubsub carries messages from publishers to subscribers, at most once and without the log.
-//
-// Each node has a [Hub]. Each process with subscribers or publishers, be it a node, a gateway or a Go client, has a [Relay].
-// A relay subscribes once for all of its subscribers: to a channel at every replica of that channel's slot, and to a
-// pattern at every node. A message goes to every hub in its slot's in-sync set, and each sends it to the relays that want it.
-// So its cost does not depend on the size of the cluster, and no one hub or link is needed.
-//
-//   - A message is published once most of the set have taken it (outbox.isPublished). A subscription is confirmed once most
-//     have it (Relay.confirm), and is ended as soon as most may have gone unheard (group.mayHaveMissed).
-//   - Unless all of a set answer, its primary must verify that it is still the set (verify.go).
-//   - A relay delivers only the first copy of a message, and only to subscriptions that are older than it (Relay.deliver).
 package pubsub
 
 import (

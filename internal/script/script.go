@@ -1,11 +1,3 @@
-// Package script runs Lua 5.1 scripts as Valkey does, on the compiler and virtual machine of gopher-lua.
-//
-// Every replica runs each script, so its result, and whether a limit stops it, may depend only on its text, its
-// Request and the replies to its commands. gopher-lua promises neither that nor any bound on one instruction's time
-// and memory. So it is given a rewritten syntax tree (rewrite.go), tables of this package's own (table.go), and none
-// of its libraries. A change to what anything here costs decides entries differently, and needs a new feature level.
-//
-// Pay before working: the host then runs long work where it holds up nobody else. cost_test.go holds each function to both.
 package script
 
 import (

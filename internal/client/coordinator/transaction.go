@@ -1,12 +1,3 @@
-// Package coordinator runs a block whose keys span slots, by the protocol of package twophase. It does no I/O and stores
-// nothing: a Host carries its messages and keeps its time, so the Go client, the gateway and the simulator all run this code.
-//
-// A Transaction makes attempts. Each deals the commands out to their slots (share.go), has them vote (prepare.go), and
-// asks the pivot to decide (decide.go), which a hot board may move (boards.go, referral.go). The shares of a board's blocks are open, and run only then (open.go).
-// contention.go says what waits for a lock, and instant.go when the block acts. A command that itself spans slots
-// becomes several, of which the later depend on the votes for the earlier (program.go, split.go, carry.go, scripts.go, endings.go).
-// Transactions that want the same keys run together (lines.go, convoy.go, replay.go). One that only reads may need no lock (peek.go).
-// turn.go has one wait its turn in a pipeline. outcome.go keeps a block that may have committed from being refused or repeated.
 package coordinator
 
 import (

@@ -1,8 +1,3 @@
-// Package library makes loaded scripts and functions known everywhere. Nodes and gateways share it.
-//
-// The cluster keeps its scripts on shelves, which are part of some partitions' state. Each process
-// has a cache in front of those, which a flush empties (flushes.go). A node puts the script into every entry that runs it.
-// A function is run as such a script, once it has been looked up (catalog.go).
 package library
 
 import (

@@ -1,4 +1,3 @@
-// Package acl is Valkey's access control: users, the rules that describe them, and what those allow. It does no I/O.
 package acl
 
 import (

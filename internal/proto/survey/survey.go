@@ -1,4 +1,8 @@
 // Package survey defines how nodes are asked what they have been doing, for SLOWLOG, a gateway's INFO and `tallow top`.
+//
+// For the slow log, a node that is silent for a second is named in a first entry, "(left out: n2, which did not answer)". SLOWLOG
+// LEN counts that entry, and RESET replies with an error that names the node. A blocking command that was sent through a gateway
+// names the gateway as its client.
 package survey
 
 import (
