@@ -32,11 +32,11 @@
 // A node saves where it runs: the machine's identity, its lock file and its process ID. Its next start takes the first of these
 // findings that fits, which decides whether the folder is whole (R16).
 //
-//   - A clean stop, or a new boot of the same hardware. Or, in the same boot, the same lock file or that the process is gone: Is
-//     whole.
-//   - Other hardware, another lock file, or that the process is still there: Counts as empty.
-//   - Neither, as after a reboot with no hardware ID: Counts as empty if its host has changed, and the controllers saw the last
-//     process fall silent.
+//  1. It is whole after a clean stop, or a new boot of the same hardware. So it is in the same boot, if the lock file is the same
+//     or the process is gone.
+//  2. It counts as empty on other hardware, with another lock file, or if the process is still there.
+//  3. Otherwise, as after a reboot with no hardware ID, it counts as empty if its host has changed and the controllers saw the
+//     last process fall silent.
 //
 // # Marks
 //

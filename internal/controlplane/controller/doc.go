@@ -13,13 +13,14 @@
 // Raft assumes that a member never forgets, but a disk can be rolled back. So a controller takes a new Raft ID at every start,
 // and has no vote until it has caught up.
 //
-//   - A majority has kept running: The leader adds the newcomer as a learner, sends it the state, and swaps it for the old voter.
-//   - No majority has: Once all are up, the one with the highest term and index founds the group again. A minority of disks may
-//     be old or empty.
-//   - --controllers has changed: The new list needs a majority of the old one's folders, or a forced recovery.
-//   - Most folders were old or empty, and a good one turns up: They found the group again on it. But the history of a forced
+//   - If a majority has kept running, the leader adds the newcomer as a learner, sends it the state, and swaps it for the old
+//     voter.
+//   - Otherwise, once all are up, the one with the highest term and index founds the group again. A minority of disks may be old
+//     or empty.
+//   - If --controllers has changed, the new list needs a majority of the old one's folders, or a forced recovery.
+//   - If most folders were old or empty and a good one turns up, they found the group again on it. But the history of a forced
 //     recovery wins, so to go back on one, delete every folder that took part in it.
-//   - The same, and none turns up: At the first word from a node whose map they lack, they stop, and rebuild the map.
+//   - If none turns up, they stop at the first word from a node whose map they lack, and rebuild the map.
 //
 // A node whose marks show that a forced recovery gave up its map does not stop them. Once the other machines have been heard, it
 // sets its data aside in damaged/, and joins empty.
