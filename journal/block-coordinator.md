@@ -33,7 +33,7 @@ Blocks a second for 200 connections, with the number that timed out in 4 s:
 | `RPOPLPUSH` between two lists | 354 | 473 |
 | A script on two keys | 363 | 439 |
 
-The last two rows don't use that memory, so they show the noise. With it, no worker got more than two blocks ahead of another. [Convoys](convoys.md) came later.
+The last two rows don't use that memory, so they show the noise. With it, no worker got more than two blocks ahead of another. [Convoys](convoys.md) came later, and so did [reserving a pivot that can't be locked](bugs/deadlock-at-an-unlocked-pivot.md).
 
 ## Overload
 

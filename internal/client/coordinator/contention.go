@@ -20,8 +20,10 @@ type contention struct {
 	contended map[clustermap.Slot][][]byte
 	// waitsAtPivot lets a decision wait for a short time even out of that order.
 	waitsAtPivot bool
-	// sparesPivot says that the pivot can't be locked in turn, and hasHotPivot that this is because of a board.
+	// sparesPivot says that the pivot's share can't vote, and hasHotPivot that this is because of a board.
 	sparesPivot, hasHotPivot bool
+	// cannotReserve says that an attempt which reserved the pivot has been refused too (reservation.go).
+	cannotReserve bool
 	// hasGivenWay says that an open share has waited in vain.
 	hasGivenWay bool
 	// hasProbed says that the last attempt has asked about that.
@@ -41,7 +43,7 @@ const (
 
 // noteContended reports whether the share's slot is a new one among the contended.
 func (a *attempt) noteContended(s *share) bool {
-	if a.sparesPivot && s.slot == clustermap.SlotOf(a.pivotKey) {
+	if a.leavesPivotFree() && s.slot == clustermap.SlotOf(a.pivotKey) {
 		return false
 	}
 	_, known := a.contended[s.slot]
@@ -92,7 +94,7 @@ func (a *attempt) meetLockedPivot() bool {
 // avoidCrossing precedes the first votes.
 func (a *attempt) avoidCrossing() {
 	if a.Crossings.has(a) && a.lockPivotInTurn() {
-		a.pivot().isDeferred = false
+		a.pivot().isDeferred = a.sparesPivot
 	}
 }
 
@@ -105,8 +107,9 @@ func (a *attempt) letsDecisionWait() bool {
 		return false
 	case a.holdsOnlyBelow(pivot.slot):
 		return true
+	case pivot.isReserved():
 	case a.isInStream: // or it would stop all that is behind it
-	case !a.waitsAtPivot, a.Crossings.has(a) && !a.sparesPivot:
+	case !a.waitsAtPivot, a.Crossings.has(a) && !a.leavesPivotFree():
 		return false
 	}
 	a.host.After(a.patience(), func() {
@@ -142,14 +145,14 @@ func (a *attempt) movePivot(s *share) {
 
 // choosesToLockPivot reports whether contention or expiry gives the pivot a lock, and with it the limits of the other slots.
 func (t *Transaction) choosesToLockPivot() bool {
-	_, isContended := t.contended[clustermap.SlotOf(t.pivotKey)]
-	return isContended && !t.sparesPivot || t.locksPivotFirst()
+	return t.isPivotContended() && !t.sparesPivot || t.locksPivotFirst()
 }
 
 func (a *attempt) retrySparingPivot() {
 	a.abortAlone()
-	a.sparesPivot = true
-	delete(a.contended, clustermap.SlotOf(a.pivotKey))
+	if a.sparesPivot = true; a.leavesPivotFree() {
+		delete(a.contended, clustermap.SlotOf(a.pivotKey))
+	}
 	a.retry(0)
 }
 

@@ -64,7 +64,9 @@ func (a *attempt) decide() {
 	a.stopProgram()
 	a.phase, a.hasAsked, a.effect = asking, true, undecided
 	a.wordsDue++
-	a.host.Send(m)
+	if a.host.Send(m); pivot.isReserved() {
+		a.handOverPivot()
+	}
 }
 
 // around returns the block's reply, cut where the pivot is to put its own.

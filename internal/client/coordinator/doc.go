@@ -3,7 +3,7 @@
 //
 // A Transaction makes attempts. Each deals the commands out to their slots (share.go), has them vote (prepare.go), and
 // asks the pivot to decide (decide.go), which a hot board may move (boards.go, referral.go). The shares of a board's blocks are open, and run only then (open.go).
-// contention.go says what waits for a lock, and instant.go when the block acts. A command that itself spans slots
+// contention.go and reservation.go say what waits for a lock, and instant.go when the block acts. A command that itself spans slots
 // becomes several, of which the later depend on the votes for the earlier (program.go, split.go, carry.go, scripts.go, endings.go).
 // Transactions that want the same keys run together (lines.go, convoy.go, replay.go). One that only reads may need no lock (peek.go).
 // turn.go has one wait its turn in a pipeline. outcome.go keeps a block that may have committed from being refused or repeated.

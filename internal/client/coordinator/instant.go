@@ -109,11 +109,13 @@ func (a *attempt) timeDecision(step *twophase.Step) {
 	if a.time == 0 {
 		return
 	}
-	step.Span, step.MayLag = a.span, a.sparesPivot && a.mistimed > 0
+	step.Span, step.MayLag = a.span, a.mayLag()
 	if a.span.Clock != 0 || step.MayLag {
 		step.Time = a.time
 	}
 }
+
+func (t *Transaction) mayLag() bool { return t.sparesPivot && t.mistimed > 0 }
 
 // retryInTime follows an attempt that has found no instant, and changed nothing.
 func (a *attempt) retryInTime() {

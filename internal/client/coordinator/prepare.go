@@ -53,7 +53,7 @@ func (a *attempt) advance() {
 	}
 }
 
-func (s *share) needsVote() bool { return s.isStale && !s.isDeferred }
+func (s *share) needsVote() bool { return s.isStale && !s.isDeferred || s.needsReservation() }
 
 // prepareStale asks for the next votes, and reports whether any were needed.
 func (a *attempt) prepareStale() (needed bool) {
@@ -71,14 +71,19 @@ func (a *attempt) prepareStale() (needed bool) {
 }
 
 func (a *attempt) prepare(s *share, wait bool) {
-	m := s.asking(twophase.Step{
-		Kind: twophase.Prepare, Identity: a.identity, Pivot: a.pivot().slot, Round: s.rounds, Wait: wait, Time: a.time, IsOpen: a.isOpen, MayHoldBoard: s.heat >= leastHot,
-	})
+	var m *Message
+	if s.isDeferred {
+		m = s.reservation(wait)
+	} else {
+		m = s.asking(twophase.Step{
+			Kind: twophase.Prepare, Identity: a.identity, Pivot: a.pivot().slot, Round: s.rounds, Wait: wait, Time: a.time, IsOpen: a.isOpen, MayHoldBoard: s.heat >= leastHot,
+		})
+	}
 	if m == nil {
 		a.refusal = s.withCure(errorReply(twophase.ErrShareTooLarge))
 		return
 	}
-	s.isStale, s.mayHoldLock, s.knowsTime, s.needsTime = false, true, a.time != 0, false
+	s.isStale, s.mayHoldLock, s.knowsTime, s.needsTime = s.isDeferred, true, a.time != 0, false
 	s.rounds, s.waits = s.rounds+1, wait
 	a.votesDue++
 	a.host.Send(m)
@@ -103,7 +108,9 @@ func (a *attempt) takeVote(s *share, vote twophase.Answer, d Delivery) {
 	}
 	switch vote.Outcome {
 	case twophase.Agreed, twophase.Failed, twophase.Opened:
-		a.count(s, vote)
+		if !s.isDeferred {
+			a.count(s, vote)
+		}
 	case twophase.Refused:
 		if s.mayLackKey(vote) {
 			a.span = a.span.Meet(twophase.Span{From: vote.Span.From})
@@ -189,7 +196,8 @@ func (b *ballot) noteFailure(reply []byte, at int) {
 
 // refuse ends the block with a reply that is not remembered. An earlier request under the caller's ID may have a better one (T9).
 func (a *attempt) refuse(reply []byte) {
-	if resp.IsError(reply) && a.choosesToLockPivot() {
+	if resp.IsError(reply) && (a.choosesToLockPivot() || a.reservesPivot()) {
+		a.cannotReserve = a.reservesPivot()
 		a.retrySparingPivot()
 		return
 	}

@@ -153,7 +153,7 @@ func (a *attempt) begin() {
 			return
 		}
 		a.avoidCrossing()
-		a.isOpen = canOpen && a.Boards.votingUntil.Load() < a.began.UnixMilli() && a.pivot().isDeferred && a.pivotsOnBoard()
+		a.isOpen = canOpen && a.Boards.votingUntil.Load() < a.began.UnixMilli() && a.pivot().isDeferred && !a.reservesPivot() && a.pivotsOnBoard()
 	}
 	if a.isOpen || !a.waitsForTurn(a.advance) {
 		a.advance()
@@ -247,10 +247,12 @@ func (s *share) encodeWith(block *command.Block, commands iter.Seq[*command.Comm
 }
 
 // asking returns a step that asks for the share's replies, or nil if the share is too large.
-func (s *share) asking(step twophase.Step) *Message {
+func (s *share) asking(step twophase.Step) *Message { return s.askingFor(step, s.encode) }
+
+func (s *share) askingFor(step twophase.Step, encode func(*command.Block) error) *Message {
 	block := idleBlocks.Get().(*command.Block)
 	defer releaseBlock(block)
-	err := s.encode(block)
+	err := encode(block)
 	if m := s.message(step, block); err == nil && len(m.Payload) <= twophase.MaxShareBytes {
 		return m
 	}

@@ -22,7 +22,7 @@ func (s *share) runsScript() bool {
 // mayLackKey reports whether a refusal may be for want of a key. Only a Prepare with its block's time is told which.
 func (s *share) mayLackKey(vote twophase.Answer) bool {
 	isLimitOrWatch := command.RefusalIn(vote.Reply) == command.Withheld || !resp.IsError(vote.Reply)
-	return !isLimitOrWatch && !s.knowsTime && vote.Span.From != 0 && s.runsScript()
+	return !isLimitOrWatch && !s.isDeferred && !s.knowsTime && vote.Span.From != 0 && s.runsScript()
 }
 
 // addUnnamed has this and later attempts lock the key that a vote lacks.

@@ -83,7 +83,8 @@
 //
 // Requests for locked keys wait at the primary, outside the log (gate.go, serve/locks.go). When a Finish is logged,
 // the commands that waited follow it at once, and then the Prepare of the oldest block. A first attempt waits for nothing.
-// If it meets a lock, the next takes the contended slots in rising order, so no cycle can form. An open share first waits
+// If it meets a lock, the next takes the contended slots in rising order, so no cycle can form. A pivot whose share can't
+// vote is reserved in its turn instead (client/coordinator/reservation.go). An open share first waits
 // where it is, for a few tens of milliseconds at most, since its block's other shares hold up none of its kind. A write that meets a lock on
 // a key that it does not name, as a script may, stops its partition's log for one commit, so that its connection keeps its order.
 //

@@ -139,7 +139,7 @@ func (p *partition) log(r *request) {
 		p.gate.NoteLogged(p.logEnd(), p.visitor(r))
 		p.reviewAfter(r)
 	}
-	delay := p.upTo(2 * time.Millisecond)
+	delay := cmp.Or(p.commitTime, p.upTo(2*time.Millisecond))
 	if p.strikes("slow commits", 0.005) {
 		delay = p.lasting(p.anyDuration())
 	}

@@ -41,6 +41,8 @@ type world struct {
 	tracing           bool
 	// pipelines has the blocks that can wait for a turn do so.
 	pipelines bool
+	// commitTime, if set, is what every commit takes, and messages then take nothing. So the clock counts commits.
+	commitTime time.Duration
 }
 
 type event struct {
@@ -95,6 +97,8 @@ func (w *world) lasting(length time.Duration) time.Duration {
 func (w *world) send(arrive func()) {
 	if w.strikes("late messages", 0.02) {
 		w.after(w.lasting(w.anyDuration()), arrive)
+	} else if w.commitTime > 0 {
+		w.after(0, arrive)
 	} else {
 		w.after(w.upTo(time.Millisecond/2), arrive)
 	}
