@@ -25,7 +25,7 @@
 //
 // The store holds the applied state of all partitions. docs/formats.md has the notation, and the rules for changing a format.
 //
-//   - FORMAT: The line tallow store 2.
+//   - FORMAT: The line "tallow store 2".
 //   - pebble/: A Pebble database in FormatValueSeparation, without a log of its own. Values of 256 bytes or more may be in blob
 //     files.
 //   - INVENTORY: The size and checksums of each of Pebble's files, and each partition's flushed position. It shows a file that is

@@ -23,7 +23,7 @@
 //	0
 //
 // metadata, settings, locks, scripts, name, key and value are strings, and the rest are varints. flags are a header's, without
-// those of the encoding. With the flag 512, each element follows its own expiry.
+// those of the encoding. With the flag 512, each element follows its own expiry. An element is as follows:
 //
 //   - String: The value, as a string.
 //   - Hash: Field and value strings. Order: that of insertion with the flag 16, or else canonical.

@@ -17,16 +17,15 @@
 // A payload has at most 256 MiB, or 4 KiB during the handshake. A longer one, or a bad check, ends the link. The handshake must
 // take under 10 s:
 //
-//  1. The caller sends TALLOW, a zero byte, the version byte 2, and a frame with a random nonce of 32 bytes.
-//
+//  1. The caller sends "TALLOW", a zero byte, the version byte 2, and a frame with a random nonce of 32 bytes.
 //  2. The listener does the same. Both hang up if the versions differ.
-//
 //  3. The caller sends a frame with its proof and its hello.
-//
 //  4. The listener does the same, or sends an empty frame if the proof was wrong.
 //
-//     proof = HMAC-SHA256(secret, role ‖ caller's nonce ‖ listener's nonce ‖ hello)
-//     key   = HMAC-SHA256(secret, "K" ‖ caller's nonce ‖ listener's nonce ‖ role)
+// Each side's proof and key are:
+//
+//	proof = HMAC-SHA256(secret, role ‖ caller's nonce ‖ listener's nonce ‖ hello)
+//	key   = HMAC-SHA256(secret, "K" ‖ caller's nonce ‖ listener's nonce ‖ role)
 //
 // role is the sender's: C for the caller, and L for the listener. A hello is JSON, with the link's purpose, the cluster's ID, the
 // names of the sender and the intended receiver, and the era and version of the map that admitted a node. Either end hangs up if

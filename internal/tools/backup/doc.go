@@ -27,7 +27,7 @@
 //
 //   - kind, format: "tallow backup", and 1 to 3.
 //   - cluster: The ID of the cluster that was copied.
-//   - started, finished, instant: By the clock of the command's machine. Without instant, the partitions are of different
+//   - started, finished, instant: By the clock of the command's machine. Without "instant", the partitions are of different
 //     instants.
 //   - generation: The highest generation of keys' versions, from which a restored cluster starts.
 //   - node_memory: A --memory, in bytes, that holds any of the sorted sets. Not in format 1.
@@ -37,9 +37,9 @@
 // Each file holds a snapshot. Its records of request IDs name each request's slot, so that a restore can deal them out to another
 // number of partitions:
 //
-//   - 'r' group(8): Requests, each 1 time(8) digest(16) fingerprint(8) slot(2) varint(n+1) reply(n). A kept one starts with 2
-//     time(8) seconds(4) instead, from feature level 6.
-//   - 'z': Pairs of varints, from and to. IDs of those dates were forgotten, and must never run. Format 1 has only one to.
+//   - 'r' group(8): Requests, each "1 time(8) digest(16) fingerprint(8) slot(2) varint(n+1) reply(n)". A kept one starts with
+//     "2 time(8) seconds(4)" instead, from feature level 6.
+//   - 'z': Pairs of varints, "from" and "to". IDs of those dates were forgotten, and must never run. Format 1 has only one "to".
 //
 // The digest is the XXH3-128 of the ID's length, the ID and its key. The fingerprint is the XXH3-64 of the encoded command. The
 // reply is in the protocol-neutral form of proto/resp.
@@ -66,18 +66,16 @@
 //
 // # The files of an archive
 //
-// An archive keeps the bases, entries and cuts, and leaves the replay to the restore.
-//
-// It has these files, and a segment has the layout below them.
+// An archive keeps the bases, entries and cuts, and leaves the replay to the restore. It has these files:
 //
 //   - archive.json: kind ("tallow archive"), format, a random id, the cluster's ID and partitions, the first segment whose cuts
 //     are kept, and a checksum: the CRC-32 of the others as compact JSON.
-//
 //   - bases/SEGMENT-PARTITION-RANDOM.zst: A snapshot in a Zstandard frame.
-//
 //   - segments/GROUP/NUMBER: About a second of all partitions' entries. Numbers run from 1, and the group is the number ÷ 1,000.
 //
-//     "TLWSEG" format(2) length(4) CRC-32(4) header(length) entries...
+// A segment has this layout:
+//
+//	"TLWSEG" format(2) length(4) CRC-32(4) header(length) entries...
 //
 // The header is CBOR (tools/backup/segment.go). It names the last segment that has a cut, that cut's time, and the era and
 // version of the map whose history the archive follows. It has a row for each partition that changed, with its base, its last
@@ -85,5 +83,5 @@
 //
 // A segment is created only if it is absent, which fences a second archiver, and only after the bases that it names. To restore a
 // time, find its cut in the headers, read the rows from the checkpoint before it, and replay each partition from its base.
-// Pruning raises first before it deletes anything, unless the disk is too full for that.
+// Pruning raises "first" before it deletes anything, unless the disk is too full for that.
 package backup
