@@ -94,13 +94,13 @@ func inBlock(commands ...string) []string {
 
 func TestAcrossSlots(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
-	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})
+	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience}})
 	for name, test := range map[string]func(*testing.T, *user){
 		"hashing changes no outcome": testHashingChangesNoOutcome,
 		"request IDs":                testRequestIDsAcrossSlots,
 		"order":                      testOrderAroundBlocks,
 		"scripts":                    testScriptsAcrossSlots,
-		"endless rounds":             testScriptOfEndlessRounds,
+		"endless rounds":             func(t *testing.T, u *user) { testScriptOfEndlessRounds(t, u, connect(t, startWithDefaults(t, cluster))) },
 		"limits":                     testLimitsAcrossSlots,
 		"writes behind a limit":      testLimitAcrossSlotsHoldsBackLaterWrites,
 		"cures":                      testCureOfAShareThatIsAlwaysLocked,
@@ -189,11 +189,11 @@ func testScriptsAcrossSlots(t *testing.T, u *user) {
 }
 
 // Each round takes a commit, so the speed of the disks decides which of its two limits the script meets. A timeout must have run in full.
-func testScriptOfEndlessRounds(t *testing.T, u *user) {
-	began := time.Now()
+func testScriptOfEndlessRounds(t *testing.T, u, onDefaults *user) {
 	u.script("MSET alice 2 bob 8 => +OK")
 	versions := u.last(inBlock("VERSION alice", "VERSION bob")...).String()
-	got := u.last(endlessRounds).String()
+	began := time.Now()
+	got := onDefaults.last(endlessRounds).String()
 	isRight := strings.HasPrefix(got, "-CROSSSLOT a script or block may take 256")
 	for refusal, timeout := range map[string]time.Duration{
 		"-CLUSTERDOWN no node served the request before its client might resend it":                          conn.DefaultPlainWriteTimeout,
@@ -204,11 +204,10 @@ func testScriptOfEndlessRounds(t *testing.T, u *user) {
 	if t.Logf("after %v it got %s, at the versions %s", time.Since(began), got, versions); !isRight {
 		t.Error("that is neither of its limits")
 	}
-	next := connect(t, u.socket.RemoteAddr().String()) // the first may owe the refused script
-	if after := next.last(inBlock("VERSION alice", "VERSION bob")...).String(); after != versions {
+	if after := u.last(inBlock("VERSION alice", "VERSION bob")...).String(); after != versions {
 		t.Errorf("the versions went from %s to %s", versions, after)
 	}
-	next.script(`MGET alice bob => *["2" "8"]`, "DBSIZE => :2", "INCR alice => :3", "INCR bob => :9")
+	u.script(`MGET alice bob => *["2" "8"]`, "DBSIZE => :2", "INCR alice => :3", "INCR bob => :9")
 }
 
 const endlessRounds = "EVAL repeat--[[]]pcall(redis.call,'incr',KEYS[2])until(false) 2 alice bob"

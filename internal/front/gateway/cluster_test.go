@@ -80,8 +80,8 @@ func TestClientThatIsSeededWithAGatewaySaysSo(t *testing.T) {
 }
 
 func TestPipelineAcrossAFailover(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{})
-	u := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}}))
+	cluster := testcluster.Start(t, testcluster.Options{DefaultTimeouts: true})
+	u := connect(t, startWithDefaults(t, cluster))
 	u.script("WATCH watched => +OK", "MSET a 0 b 0 c 0 => +OK")
 	var lines []string
 	for i := range 300 {

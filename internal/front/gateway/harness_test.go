@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -10,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/stats"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/testcluster"
@@ -21,13 +24,20 @@ func start(t *testing.T, config Config) string {
 	return address
 }
 
+// startWithDefaults starts a gateway with the shipped timeouts.
+func startWithDefaults(t *testing.T, cluster *testcluster.Cluster) string {
+	return start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{PlainWriteTimeout: conn.DefaultPlainWriteTimeout}})
+}
+
 // startObserved also returns the gateway's figures. INFO would count its own call in them.
+// Unless config says otherwise, a plain write gets as long as any other request, as in [testcluster.Options].
 func startObserved(t *testing.T, config Config, changes ...func(*gateway)) (address string, totals func() stats.Totals) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	config.Clients.Logger = slog.New(slog.DiscardHandler)
+	config.Cluster.Timeout = cmp.Or(config.Cluster.Timeout, DefaultRequestTimeout)
 	g, err := newGateway(config)
 	if err != nil {
 		t.Fatal(err)

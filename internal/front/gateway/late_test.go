@@ -8,10 +8,12 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -179,10 +181,11 @@ func TestDecisionThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) 
 				Clients: conn.Config{PlainWriteTimeout: timeout, Loops: 1},
 			})
 			u, other := connect(t, address), connect(t, address)
-			u.script("DEL " + pivot + " => :0")
+			connect(t, address).script("ONCE " + client.NewRequestID(time.Now(), name) + " DEL " + pivot + " => :0") // its ID spares it the short timeout
 			resume, giveUp := make(chan struct{}), &proxy.Fault{Marker: pivot, Garbles: name != "stays", Stalls: time.Nanosecond, Times: 1}
 			stall := proxy.Fault{Marker: "decisive", Stalls: time.Millisecond, Until: resume, Times: 1, Next: giveUp}
 			block := inBlock(command+" "+pivot+" 1 decisive", "INCR "+elsewhere[0])
+			awaitDoubt := func() {}
 			if name == "rider" { // it waits in the line that another connection's block has begun
 				goOn := make(chan struct{})
 				proxies.Inject(proxy.Fault{Marker: "foremost", Stalls: time.Millisecond, Until: goOn, Times: 1, Next: &stall})
@@ -201,15 +204,16 @@ func TestDecisionThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) 
 				awaitStruck(t, proxies, 2)
 			} else {
 				proxies.Inject(stall)
-				u.send(block...)
+				if u.send(block...); name == "doubt" {
+					awaitDoubt = resendUntilInDoubt(u, block)
+				}
 				awaitStruck(t, proxies, 1)
 			}
 			var isAwaited atomic.Bool // until the gateway has given the block up
 			if name != "stays" {
 				isAwaited.Store(true)
 				go func() {
-					for replies := bufio.NewScanner(u.socket); name == "doubt" && replies.Scan() && !strings.HasPrefix(replies.Text(), "-"); {
-					}
+					awaitDoubt()
 					_ = u.socket.(*net.TCPConn).CloseWrite()
 					_, _ = io.ReadAll(u.socket)
 					isAwaited.Store(false)
@@ -231,6 +235,20 @@ func TestDecisionThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) 
 			other.script("EXISTS "+elsewhere[0]+" => :0", "EXISTS "+pivot+" => :0") // the first waits for the lock, and so for the pivot's word
 		})
 	}
+}
+
+// resendUntilInDoubt reads a block's replies in the background, and returns a wait for UNKNOWN.
+// A block that times out before its decision has left is refused instead, and is sent again.
+func resendUntilInDoubt(u *user, block []string) (await func()) {
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		for replies := bufio.NewScanner(u.socket); replies.Scan() && !strings.HasPrefix(replies.Text(), "-UNKNOWN"); {
+			if strings.HasPrefix(replies.Text(), "-") {
+				u.send(block...)
+			}
+		}
+	})
+	return reading.Wait
 }
 
 func awaitStruck(t *testing.T, proxies *proxy.Set, times int64) {

@@ -10,7 +10,6 @@ import (
 
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/client/driver"
-	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -46,7 +45,7 @@ func TestPlainWriteOutwaitsASlowFailoverIfItsTimeoutIsRaised(t *testing.T) {
 	patience := testcluster.Patience.String()
 	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_PLAIN_WRITE_TIMEOUT=" + patience, "TALLOW_REQUEST_TIMEOUT=" + patience}})
 	patient := connect(t, cluster.Gateway.Addr)
-	hasty := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{PlainWriteTimeout: conn.DefaultPlainWriteTimeout}}))
+	hasty := connect(t, startWithDefaults(t, cluster))
 	patient.awaitValue("n", "_")
 	primary, _ := pauseControllers(t, cluster, "n")
 	primary.Kill()

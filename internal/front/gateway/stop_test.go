@@ -81,7 +81,7 @@ func withEitherTimeout(t *testing.T, test func(t *testing.T, cluster *testcluste
 	for name, env := range map[string][]string{"default": nil, "long": {"TALLOW_REQUEST_TIMEOUT=1m"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(t, testcluster.Start(t, testcluster.Options{Gateway: true, Env: env}), env == nil)
+			test(t, testcluster.Start(t, testcluster.Options{Gateway: true, Env: env, DefaultTimeouts: true}), env == nil)
 		})
 	}
 }

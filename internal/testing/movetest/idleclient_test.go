@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -33,7 +34,11 @@ func TestOpenBugIdleClusterClientMeetsAClosedPort(t *testing.T) {
 	if err := client.Incr(t.Context(), "k").Err(); err != nil {
 		t.Fatal(err)
 	}
-	r.Primary("k").Stop()
+	known, err := client.MasterForKey(t.Context(), "k") // a stall may have brought another primary since
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Nodes[slices.Index(r.Seeds(), known.Options().Addr)].Stop()
 	count, err := client.Incr(t.Context(), "k").Result()
 	if (err == nil && count != 2) || (err != nil && !errors.Is(err, syscall.ECONNREFUSED)) {
 		t.Fatalf("the second INCR gave %d, %v", count, err)

@@ -34,6 +34,10 @@ type Options struct {
 	Env []string
 	// Binary is the program to run. The default is [Binary].
 	Binary string
+	// DefaultTimeouts is for a test of what the shipped timeouts do. Without it, a write without a request ID
+	// gets as long as any other request, since a busy host can withhold its CPU or disk for over 1.5 s.
+	// A program other than [Binary] always has its default timeouts.
+	DefaultTimeouts bool
 }
 
 // Cluster is a set of processes. Node i is called n<i+1> and is its own machine.
@@ -67,6 +71,8 @@ func New(t testing.TB, options Options) *Cluster {
 	options.Partitions = cmp.Or(options.Partitions, 64)
 	if options.Binary == "" {
 		options.Binary = Binary(t)
+	} else {
+		options.DefaultTimeouts = true
 	}
 	c := &Cluster{t: t, options: options, dir: t.TempDir()}
 	t.Cleanup(c.finish)
@@ -90,6 +96,9 @@ func (c *Cluster) NewProcess(name string) *Process {
 	p := &Process{
 		Name: name, Dir: dir, Addr: Address(c.t), Env: slices.Clone(c.options.Env),
 		t: c.t, Binary: c.options.Binary, logPath: dir + ".log",
+	}
+	if !c.options.DefaultTimeouts {
+		p.patientBinary = p.Binary
 	}
 	c.all = append(c.all, p)
 	return p

@@ -17,6 +17,12 @@ import (
 
 const tailLines = 60
 
+// patientSettings has, for each subcommand, what gives a plain write the time of any other request. A test's own settings override it.
+var patientSettings = map[string][]string{
+	"node":    {"TALLOW_PLAIN_WRITE_TIMEOUT=4s"},
+	"gateway": {"TALLOW_REQUEST_TIMEOUT=4s"}, // once that is set, it is the default of the other
+}
+
 // Process is one member of a cluster, across its restarts. Use it from one goroutine at a time.
 type Process struct {
 	Name string
@@ -34,6 +40,8 @@ type Process struct {
 	t       testing.TB
 	logPath string
 	running *child.Process // nil while the test has it down
+	// patientBinary is the program that gets patientSettings, if any. An older one would refuse them.
+	patientBinary string
 }
 
 // Start starts the process and waits until it listens.
@@ -50,7 +58,11 @@ func (p *Process) Launch() {
 		p.t.Fatalf("%s is already running", p.Name)
 	}
 	command := exec.Command(p.Binary, lastOfEachFlag(p.Args)...)
-	command.Env = slices.Concat(Environ(), p.Env)
+	var patience []string
+	if p.Binary == p.patientBinary {
+		patience = patientSettings[p.Args[0]]
+	}
+	command.Env = slices.Concat(Environ(), patience, p.Env)
 	var err error
 	if p.running, err = child.Start(command, p.logPath); err != nil {
 		p.t.Fatalf("start %s: %v", p.Name, err)
