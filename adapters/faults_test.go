@@ -102,7 +102,7 @@ func TestWritesCountOnceAndInOrderAcrossFaults(t *testing.T) {
 		"an outage":        outlastTheGateway,
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+			cluster := testcluster.Start(t, testcluster.Options{Gateway: true, DefaultTimeouts: true})
 			progress, stop := keepWorking(t, connectAll(t, cluster), (*worker).turn)
 			defer stop()
 			progress()

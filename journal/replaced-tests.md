@@ -93,3 +93,30 @@ It now writes further rounds while it waits, and demands the same share of all t
 | `TestThirdReplicaHasEveryWriteWhenBothOthersAreRolledBack` | New, and replaces nothing. It runs only on request. `TestATurnsFramesLeaveBeforeItsReplies` always checks that a node's frames reach its sockets first |
 | The count of each command's work, in several processes | As strict. Every process numbers the same forms in the same order, and each number has one shard |
 | Five scenarios in which two machines of five go on | They now need an operator's word, as [R18](bugs/L7-controllers.md#second-reader) does. What they then assert is the same |
+
+## A host that stalls
+
+A host can withhold its CPU or disk for a second or more. To find the tests that then fail, each package's processes were all stopped for 1 to 2 s, about every 6 s. Of eight such failures, six were a plain write or message that met its timeout of 1.5 s, in a test of something else.
+
+| option | verdict |
+| --- | --- |
+| Repeat a refused write | No. It would hide a refusal that has no cause, and a write in doubt can't be repeated |
+| Timeouts of 90 s | No. A node holds nothing for over 4 s. A link's patience, a drain and a push-back are all shares of the timeouts, so these would behave as in no real cluster. A request that is never woken would pass too |
+| A plain write gets the 4 s of any other request | Chosen. It is the setting that the manual offers, and was the default in 0.4.0 |
+
+`testcluster` and the gateway's own harness now start servers so, unless a test asks for `DefaultTimeouts`. No assertion changed with that. The tests lose only the demand that each plain write end within 1.5 s. These still make it, or need that timeout:
+
+| promise | on the default timeouts |
+| --- | --- |
+| A plain write is answered before its client resends | `TestPlainWriteIsRefusedInTimeDuringALongFailover`, `TestBackupsAlonePublishNothingAndKeepNoSubscriber`, the hasty client of `TestPlainWriteOutwaitsASlowFailoverIfItsTimeoutIsRaised`, and all of `front/server` |
+| A failover is hidden from stock clients | `TestPipelineAcrossAFailover`, `TestWritesCountOnceAndInOrderAcrossFaults`, `TestSocketIOGoesOnAsEachNodeDies`, `TestRateLimiterAllowsExactlyItsBurstThroughAFailover` |
+| Faults, moves and upgrades | Every rig in `faults` and `movetest`, `TestUsersBehaveAsARegisterUnderFaults`, both rolling upgrades, and whatever runs an older release |
+| Stops, abandoned writes and impatient clients | `withEitherTimeout`, `TestStopAnswersNoBlockingCommandBeforeItHasLooked`, `abandonWrites`, `TestImpatientServersLeaveAnExactLedger` |
+
+Users' clusters from `tallowtest` keep the defaults too. Three tests changed by themselves:
+
+| test | change |
+| --- | --- |
+| `TestAcrossSlots` | Its gateway's timeout is 90 s, since some requests take dozens of commits in a row. Only the script of endless rounds goes through a gateway on the defaults, and its time no longer includes the set-up |
+| The scene `doubt` of `TestDecisionThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed` | It keeps its 1.5 s. The first write has a request ID, and a block that is refused before its decision leaves is sent again. The client now leaves only on `UNKNOWN`, where any error would do |
+| `TestOpenBugIdleClusterClientMeetsAClosedPort` | It stops the node that its client takes for the primary. After a failover by chance it stopped another, and the bug would not have shown |

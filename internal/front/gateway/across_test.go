@@ -100,17 +100,19 @@ func TestAcrossSlots(t *testing.T) {
 		"request IDs":                testRequestIDsAcrossSlots,
 		"order":                      testOrderAroundBlocks,
 		"scripts":                    testScriptsAcrossSlots,
-		"endless rounds":             func(t *testing.T, u *user) { testScriptOfEndlessRounds(t, u, connect(t, startWithDefaults(t, cluster))) },
-		"limits":                     testLimitsAcrossSlots,
-		"writes behind a limit":      testLimitAcrossSlotsHoldsBackLaterWrites,
-		"cures":                      testCureOfAShareThatIsAlwaysLocked,
-		"random picks":               testRandomPicksHoldInLaterRounds,
-		"final versions":             testScriptSeesOnlyFinalVersions,
-		"commands without a key":     testScriptLeavesThePivotUnlocked,
-		"versions in a share":        testScriptInAShareSeesOnlyFinalVersions,
-		"undeclared keys":            testScriptInAShareUsesUndeclaredKeys,
-		"publish":                    testShareThatOnlyPublishes,
-		"contended pivot":            testContendedPivotKeepsItsRights,
+		"endless rounds": func(t *testing.T, u *user) {
+			testScriptOfEndlessRounds(t, u, connect(t, startWithDefaults(t, cluster)))
+		},
+		"limits":                 testLimitsAcrossSlots,
+		"writes behind a limit":  testLimitAcrossSlotsHoldsBackLaterWrites,
+		"cures":                  testCureOfAShareThatIsAlwaysLocked,
+		"random picks":           testRandomPicksHoldInLaterRounds,
+		"final versions":         testScriptSeesOnlyFinalVersions,
+		"commands without a key": testScriptLeavesThePivotUnlocked,
+		"versions in a share":    testScriptInAShareSeesOnlyFinalVersions,
+		"undeclared keys":        testScriptInAShareUsesUndeclaredKeys,
+		"publish":                testShareThatOnlyPublishes,
+		"contended pivot":        testContendedPivotKeepsItsRights,
 	} {
 		t.Run(name, func(t *testing.T) {
 			u := connect(t, address)

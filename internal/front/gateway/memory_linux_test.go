@@ -47,7 +47,7 @@ func TestOpenBugGatewayPassesItsBuffers(t *testing.T) {
 // abandonWrites returns a gateway's resident bytes. While the nodes are paused, clients each send a large write, give up and connect again.
 func abandonWrites(t *testing.T, buffers int) (idle, peak int) {
 	const rounds, clients = 16, 100
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, DefaultTimeouts: true})
 	gateway := cluster.AddGateway("--buffers", fmt.Sprint(buffers>>20, "MiB"))
 	connect(t, gateway.Addr).script("SET first 1 => +OK")
 	for _, node := range cluster.Nodes {

@@ -199,7 +199,7 @@ func testStopWithAPipelineHeldBack(t *testing.T, cluster *testcluster.Cluster, _
 // A null says that there was nothing to take. To the retry of a pop, it would lose the job.
 func TestStopAnswersNoBlockingCommandBeforeItHasLooked(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, DefaultTimeouts: true})
 	retried := fmt.Sprintf("ONCE %d-pop BLPOP taken none 0", time.Now().UnixMilli())
 	setup := connect(t, cluster.Gateway.Addr)
 	setup.script("RPUSH taken job => :1", retried+" => *...", "RPUSH near job => :1", "RPUSH far job => :1",

@@ -47,6 +47,7 @@ func startRig(t *testing.T, options testcluster.Options, changes ...func(*rig)) 
 	if setting(t, "TALLOW_TEST_TLS", 0) != 0 {
 		options.Env = append(options.Env, r.encrypt()...)
 	}
+	options.DefaultTimeouts = true
 	r.Cluster = testcluster.New(t, options)
 	for _, p := range slices.Concat(r.Controllers, r.Nodes) {
 		p.Env = append(p.Env, inject.Variable+"="+faultsPath(p))

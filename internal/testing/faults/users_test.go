@@ -93,7 +93,7 @@ func (r *userRegister) writeEverywhere() {
 }
 
 func TestUsersBehaveAsARegisterUnderFaults(t *testing.T) {
-	c := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_PASSWORD=" + registerPassword}})
+	c := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_PASSWORD=" + registerPassword}, DefaultTimeouts: true})
 	r := &userRegister{t: t, servers: append(c.Seeds(), c.Gateway.Addr), seen: make([]atomic.Int64, len(c.Nodes)+1)}
 	var clients sync.WaitGroup
 	defer clients.Wait()

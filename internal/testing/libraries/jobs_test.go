@@ -122,7 +122,7 @@ func TestAsynqThroughAFailover(t *testing.T) {
 // Messages are not stored, so those sent during a failover may be missed.
 func TestSocketIOGoesOnAsEachNodeDies(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, DefaultTimeouts: true})
 	_, port, _ := net.SplitHostPort(testcluster.Address(t))
 	chat := startProgram(t, hasNodeLibraries, "socketio.mjs", "redis://"+cluster.Gateway.Addr, port)
 	sent, heard := 0, map[string]bool{}

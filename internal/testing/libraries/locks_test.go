@@ -69,7 +69,7 @@ func TestRedsyncLockHasOneHolderThroughAFailover(t *testing.T) {
 func TestRateLimiterAllowsExactlyItsBurstThroughAFailover(t *testing.T) {
 	t.Parallel()
 	const turns, burst = 250, 1500
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, DefaultTimeouts: true})
 	limiter := redis_rate.NewLimiter(plain(t, cluster.Gateway))
 	var allowed atomic.Int64
 	throughFailover(t, cluster, "rate:chat", turns, func() error {

@@ -38,7 +38,7 @@ type rig struct {
 
 func start(t *testing.T, nodes, partitions int, env ...string) *rig {
 	t.Helper()
-	r := &rig{TB: t, Cluster: testcluster.Start(t, testcluster.Options{Nodes: nodes, Partitions: partitions, Env: env})}
+	r := &rig{TB: t, Cluster: testcluster.Start(t, testcluster.Options{Nodes: nodes, Partitions: partitions, Env: env, DefaultTimeouts: true})}
 	r.admin = admin.NewClient(strings.Split(r.ControllerList(), ","), peer.Credentials{})
 	t.Cleanup(r.admin.Close)
 	var err error

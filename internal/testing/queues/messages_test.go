@@ -169,7 +169,8 @@ func TestSubscriptionsOutlastAFrozenNode(t *testing.T) {
 
 // To the backups, this is the same as being cut off from a primary and controllers that replace them.
 func TestBackupsAlonePublishNothingAndKeepNoSubscriber(t *testing.T) {
-	cluster := startCluster(t)
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 8, Gateway: true, DefaultTimeouts: true})
 	primary := cluster.Primary("news")
 	backup := cluster.Nodes[(slices.Index(cluster.Nodes, primary)+1)%len(cluster.Nodes)]
 	subscriber := connect(t, backup).send("SUBSCRIBE news").expect("*")

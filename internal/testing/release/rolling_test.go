@@ -147,7 +147,7 @@ func TestUpgradeRollsUnderLoad(t *testing.T) {
 	next, err := testcluster.Build("tallow-next", overlayNextRelease)
 	check(t, err)
 	current := testcluster.Binary(t)
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, DefaultTimeouts: true})
 	c := sample.ConnectWith(t, client.Options{Seeds: cluster.Seeds()})
 	recorder, err := history.Start(history.Options{Seeds: cluster.Seeds(), Clients: 8, Pause: 10 * time.Millisecond, Seed: 1})
 	check(t, err)

@@ -14,7 +14,7 @@ import (
 // One game server never hears a reply. Whatever became of its attempts, the ledger must come out exact.
 func TestImpatientServersLeaveAnExactLedger(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{DefaultTimeouts: true})
 	options := client.Options{Seeds: cluster.Seeds(), Timeout: time.Minute}
 	for target, gateway := range map[Target]string{Tallow: "", TallowPlain: "", TallowGateway: cluster.AddGateway().Addr} {
 		t.Run(string(target), func(t *testing.T) {
