@@ -41,7 +41,7 @@ func uncachedFiles(limit int) int { return min(limit/2, 512) }
 
 func (d *disk) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 pacedDisk{d.options.FS, &d.pacer},
+		FS:                 pacedDisk{readAheadDisk{d.options.FS, &d.passes}, &d.pacer},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Merger:             bucketMerger,
 		DisableWAL:         true,

@@ -28,6 +28,7 @@ type disk struct {
 	largest       largestRecord
 	litter        litter
 	bulkReads     bulkReads
+	passes        passes
 	lending       lending
 	falseGarbage  falseGarbage
 	garbageTarget garbageTarget

@@ -50,7 +50,7 @@ func (s *Snapshot) release() {
 func (s *Snapshot) use(work func() error) error {
 	return s.store.WhileOpen(func() error {
 		<-s.ready
-		return work()
+		return s.store.passes.run(work)
 	})
 }
 
