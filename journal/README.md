@@ -83,6 +83,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [cold-data](cold-data.md): Name filters, bundles and blob files make cold data cheap.
 - [cold-hour](cold-hour.md): Garbage is freed early where that is cheap, and cold reads are a quarter of the p99.
 - [freeing-space](freeing-space.md): Blob files are rewritten at a pace that follows their garbage.
+- [bulk-reads](bulk-reads.md): A pass over a partition fetches what lies between its reads.
 - [mirrors](mirrors.md): A collection that is scanned often earns a cache in memory.
 - [list-exceptions](list-exceptions.md): A long list's header records a few holes and extras, in place of a rewrite.
 - [random-picks](random-picks.md): Counts by hash prefix make random picks fair.
