@@ -129,5 +129,38 @@ Three alternating runs of `scripts/matches.sh`, in matches a second. No account 
 | Its p99, in ms | 346, 270, 348 | 236, 244, 222 |
 | Six connections, 100 deep, with trades, reads and scores | 1,187, 1,294, 1,168 | 2,138, 1,963, 2,266 |
 
-So the highest rate fell by about a tenth, which is not traced. After a stall of 10 s at 2,000 a second, waits over 200 ms ended 14 s later in one run, and 20 s in another. The aim is 15.
+So the highest rate seemed to fall by about a tenth, which the next section does not bear out. After a stall of 10 s at 2,000 a second, waits over 200 ms ended 14 s later in one run, and 20 s in another. The aim is 15.
 The last row has 100,000 players, so it does not clear a tester's doubt about such pipelines on 24.
+
+## The lost tenth, and where the CPU goes
+
+That comparison had a new cluster for each figure. So we started fresh gateways of both commits on each of six clusters, in rotating order, for 4 s each. The machine and the load were as above, as fast as answered, and no account was wrong.
+New is d2878182. Each cell has matches a second and the p99 in ms, and each column is one cluster.
+
+| nodes | gateways | first | second | third |
+| --- | --- | --- | --- | --- |
+| 1c1e5c19 | 1c1e5c19 | 3,126, 375 | 3,776, 459 | 3,239, 393 |
+| 1c1e5c19 | New | 3,130, 248 | 3,724, 199 | 3,348, 232 |
+| New | 1c1e5c19 | 3,069, 467 | 3,766, 289 | 2,991, 391 |
+| New | New | 3,379, 218 | 3,824, 266 | 3,013, 214 |
+| New | New, with a floor of 16 matches for each loop | 3,563, 430 | 4,233, 248 | 3,232, 383 |
+
+The new gateways are no slower on any nodes, and the same code varies by a quarter from one cluster to the next. So we found no fall, though three runs can't exclude a small one in the nodes.
+The higher floor serves 5 to 11% more. It was not kept: the p99 nearly doubled in two runs, and the low floor is part of the cure for backlogs.
+
+**The aim of 5,000 a second at a p99 of 20 ms is still missed, and no CPU was cut.** One profile of 2 s, of all nodes and gateways at 3,492 a second, gave these shares, of which some overlap:
+
+| part | share |
+| --- | --- |
+| System calls, much of that yielding and switching threads | 44% |
+| Of those, sending on sockets | 6% |
+| The turns of the nodes' cores | 21% |
+| Of those, admitting, applying and fetching ahead | 5%, 5% and 3% |
+| Gateways parsing and dispatching their clients' commands | 5% |
+| Pebble's flushes | 5% |
+| The coordinator | 1.4% |
+| Judging and reviewing locks | 0.3% |
+
+None of Tallow's own functions has over 2% by itself, so no small cut would show.
+The nodes took 12 to 15 cores whether they served 1,400 matches a second or 4,200. So cores divided by matches is not what a match costs, and the "17 cores" above include waiting.
+That points to queues, and not to CPU, as the limit. About one match in 25 gives up its shares on a timer, as in [crowded pipelines](bugs/crowded-mixed-pipelines.md). To start again at once, without waiting in place, ended nearly all of that, but served 3,180, 4,239 and 3,184, which is no clear gain.

@@ -13,6 +13,17 @@ The machine was several times oversubscribed, and each row's three runs were mad
 
 Most of the refusals follow a block that waited too long, under rule 4.
 
-**Likely cause, not traced.** Open shares of two pivots and the locks of trades exclude each other. A match holds its open shares while it waits for its turn behind a trade of its own connection, which may wait for another connection's match that does the same. Only the patience of 20 to 200 ms ends such a cycle.
+**Cause.** Open shares and the locks of trades exclude each other, and a match keeps its open shares in two waits that follow no order. Only its patience of 20 to 200 ms ends a cycle through either.
+One is for its turn, behind a trade of its own connection. The other is in place, at a key that a trade holds or wants. On 24 players, a run of 986 matches had 256 such timeouts of the first kind and 363 of the second. Without trades, 1,049 matches had 3.
+[The deadlock at an unlocked pivot](deadlock-at-an-unlocked-pivot.md) was of the same kind, but its fix does not reach these waits.
 
-**A cure to try.** Open a match's shares early only while nothing but matches of its board is before it.
+**Two cures were tried, and not kept.** The first opens a match's shares only while no trade, reading block or queued command is before it. The second also starts again at once, and does not wait in place.
+Six connections were 100 deep, with trades, reads and scores on one board, for 4 s on each of three clusters of 12 nodes on a quiet machine.
+
+| | matches a second, 24 players | timeouts of patience | matches a second, 100,000 players |
+| --- | --- | --- | --- |
+| As it is | 233, 178, 225 | 831, 777, 877 | 2,290, 1,645, 1,893 |
+| The first | | | 1,438, 1,387, 1,348 |
+| Both | 339, 421, 445 | 163, 146, 109 | 1,381, 1,383, 1,413 |
+
+They about double the crowded case, and cost the usual one a quarter. A gateway could use them only for keys on which it has lately given way, which is not built.
