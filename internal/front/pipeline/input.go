@@ -151,6 +151,7 @@ func (p *Pipeline) BeforeSending(now time.Duration, heldBack bool) bool {
 		}
 		if p.causedAt, p.reading, p.failedDrain = now, behind, p.drainTime(); isDone {
 			p.drained, p.failedDrain = max(p.count, p.declared.last), 0
+			p.since, p.arrival = p.drained+1, arrival{now, now} // the resends may lie unread when the next reply leaves, and then pass by Arrive
 		}
 	}
 	if backlog.IsEmpty || broken.Rule("C4 unread input counts as new") {

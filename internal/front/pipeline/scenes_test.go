@@ -186,3 +186,23 @@ func TestADrainBeginsOnAFullNetworkAndGetsMoreTimeUntilItEnds(t *testing.T) {
 		t.Error("the drain has no end")
 	}
 }
+
+// A long run of refusals leaves in pieces, and the client resends the first before the last has left.
+func TestResendsThatLieUnreadAfterADrainFollowNothing(t *testing.T) {
+	s := newScene().arrive()
+	s.pipe.beginDrain()
+	s.pipe.StopForDrain(s.add(0, command.Staging{}))
+	if !s.at(1).pipe.BeforeSending(s.now, false) {
+		t.Fatal("the drain has no end")
+	}
+	s.hasUnread = true
+	s.at(2).pipe.BeforeSending(s.now, false)
+	s.pipe.AfterSending()
+	s.at(3).arrive().pipe.Consume(0)
+	if !s.write() {
+		t.Fatal("the first resend is refused for the drain's sake")
+	}
+	if sentAt := s.unanswered[0].SentAt(); sentAt != s.at(1).now {
+		t.Errorf("it counts as sent at %v, and not at the drain's end", sentAt-time.Hour)
+	}
+}
