@@ -24,6 +24,8 @@ type Host struct {
 	// Draining says that the server is stopping. Parked counts the calls that wait for data, and Ending those that a change of users is ending.
 	Draining       atomic.Bool
 	Parked, Ending atomic.Int64
+
+	atCopies copyLoad
 }
 
 // Limits are those of conn.Config.

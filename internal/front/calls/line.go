@@ -85,8 +85,9 @@ type Line struct {
 	// waiting ends when the connection is given up, and untilHangUp when its client leaves.
 	waiting, untilHangUp lazyContext
 
-	calls         int // not yet released
-	callBytes     int // their payloads and replies
+	calls         int   // not yet released
+	callBytes     int   // their payloads and replies
+	atCopies      int64 // see copies.go
 	reads, writes replyEstimate
 	account       budget.Account
 	allowance     call.Allowance

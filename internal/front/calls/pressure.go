@@ -50,6 +50,7 @@ func (ln *Line) noteReply(op *Call) {
 	op.notes &^= estimated
 	e := ln.estimate(op.Write)
 	e.count--
+	op.countAtCopy(-1)
 	e.size = max(len(op.Reply.Body), e.size-e.size/8-1)
 	if op.pieces != nil { // each ties up memory in two processes until its turn comes
 		e.size = max(e.size, ln.worker.host.MaxPipelineBytes/piecewiseReplies)
@@ -63,6 +64,7 @@ func (ln *Line) noteReply(op *Call) {
 func (op *Call) expectReply() {
 	op.notes |= estimated
 	op.line.estimate(op.Write).count++
+	op.countAtCopy(1)
 }
 
 // shareAllowance tells the core how the client's reading goes, and wakes the requests that wait for that.
@@ -86,7 +88,7 @@ func (ln *Line) IsPaused() bool {
 	if ln.calls == len(ln.longReplies) && ln.backlog.IsEmpty() {
 		return false
 	}
-	return ln.pipe.IsPaused() || ln.isFull() || !ln.Tagged() && ln.pipe.UnderWay() >= ln.worker.host.MaxPipeline
+	return ln.pipe.IsPaused() || ln.isFull() || !ln.Tagged() && (ln.pipe.UnderWay() >= ln.worker.host.MaxPipeline || ln.hasShareOfCopies())
 }
 
 // isFull reports whether the connection's calls and replies take all that they may.
