@@ -17,6 +17,7 @@ type testLoop struct {
 	transport.Loop
 	*Worker
 	clock time.Duration
+	naps  bool
 }
 
 func (l *testLoop) Post(task func()) { l.Worker.Post(task) }
@@ -27,7 +28,8 @@ func newTestLoop() *testLoop {
 		Limits: Limits{MaxPipeline: 4096, MaxPipelineBytes: 1 << 30, PlainWriteTimeout: time.Hour},
 		Budget: budget.New(1 << 40), Clock: func() time.Duration { return l.clock },
 	}
-	l.Worker = NewWorker(host, transport.Thread{Loop: l, Wake: func() {}, ScratchBytes: 1 << 20}, stats.NewRecorder(1, nil).Shard(0), 1)
+	thread := transport.Thread{Loop: l, Wake: func() {}, AllowNaps: func() { l.naps = true }, ScratchBytes: 1 << 20}
+	l.Worker = NewWorker(host, thread, stats.NewRecorder(1, nil).Shard(0), 1)
 	return l
 }
 
@@ -52,6 +54,8 @@ func (c *testConn) Send(data []byte) (int, error) {
 	c.packets = append(c.packets, string(data))
 	return len(data), nil
 }
+
+func (*testConn) Backlog() pipeline.Backlog { return pipeline.Backlog{IsEmpty: true} }
 
 func (*testConn) Drained() bool  { return true }
 func (*testConn) HeldBytes() int { return 0 }

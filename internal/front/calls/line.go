@@ -82,6 +82,8 @@ type Line struct {
 	dirty          bool // it is listed in its worker's dirty
 	closed         bool // its socket is
 	hasWritten     bool
+	isHolding      bool // it is listed in its worker's holding
+	hold           hold
 	// waiting ends when the connection is given up, and untilHangUp when its client leaves.
 	waiting, untilHangUp lazyContext
 
@@ -180,6 +182,7 @@ func (ln *Line) NoteInput(midRequest bool) {
 	if w.loop != nil {
 		earliest = ln.place.UnreadSince(w.lookedAt)
 	}
+	ln.spareAcks()
 	ln.place.NoteInput()
 	ln.pipe.Arrive(w.now, earliest, midRequest)
 	ln.Touch()
@@ -196,7 +199,7 @@ func (ln *Line) MaySend(heldBack bool) bool {
 		p.NoteProgress(now)
 	}
 	awaitsVisit := ln.place.AwaitsVisit() && p.Next() != nil && (p.UnderWay() > 0 || !ln.Tagged() && p.HasUnsentRefusal())
-	return p.BeforeSending(now, heldBack) && !awaitsVisit
+	return p.BeforeSending(now, heldBack) && !awaitsVisit && !ln.holdsReplies(heldBack)
 }
 
 // EndAdvance ends each advance. IsOver says that the connection will have no more calls.

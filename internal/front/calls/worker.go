@@ -37,6 +37,8 @@ type Worker struct {
 	pacer            pacing.Pacer
 	batch            []*call.Request // parsed but not yet submitted
 	dirty            []*Line         // those that must advance
+	holding          []*Line         // see together.go
+	allowNaps        func()
 
 	// Spare slices, swapped with those in use to save allocations.
 	spareDirty    []*Line
@@ -55,7 +57,7 @@ type Worker struct {
 // NewWorker returns the worker of a thread. If that may run several, sharedBy says how many pairs of them.
 func NewWorker(host *Host, thread transport.Thread, counters *stats.Shard, sharedBy int) *Worker {
 	w := &Worker{host: host, counters: counters, loop: thread.Loop, maxScratch: thread.ScratchBytes, mailbox: mailbox{wake: thread.Wake}}
-	w.calls.keep = w.maxScratch / (2 * maxPooledBytes)
+	w.allowNaps, w.calls.keep = thread.AllowNaps, w.maxScratch/(2*maxPooledBytes)
 	w.pacer.Init(&w.now, sharedBy, thread.Wake)
 	if w.loop != nil {
 		w.readClock()
@@ -113,6 +115,7 @@ func (w *Worker) Turn() (busy bool) {
 		task()
 	}
 	w.pacer.Turn()
+	w.endHolds()
 
 	dirty := w.dirty
 	w.dirty = w.spareDirty

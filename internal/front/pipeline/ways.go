@@ -51,6 +51,20 @@ func (p *Pipeline) continuesRun(c *Command, way Way) bool {
 // Way returns the one that the command goes.
 func (c *Command) Way() Way { return c.way }
 
+// NextAwaitedAside returns the first command that is under way, if the replies before it may wait for it, and otherwise nil.
+// It must be among the next so many, and all up to it must go another way than to their partition, with no refusal.
+func (p *Pipeline) NextAwaitedAside(among int) *Command {
+	if p.mode != Ordered || p.HasUnsentRefusal() {
+		return nil
+	}
+	for c := p.replies.head; c != nil && c.way != 0 && among > 0; c, among = c.nextReply, among-1 {
+		if c.state.isUnderWay() {
+			return c
+		}
+	}
+	return nil
+}
+
 // findOtherWay returns the latest command that c must wait for on account of its way.
 func (p *Pipeline) findOtherWay(c *Command) *Command {
 	if broken.Rule("F4 commands pass those that go another way") {

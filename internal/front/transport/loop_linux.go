@@ -40,7 +40,7 @@ func newNativeCarrier(server *Server) (carrier, error) {
 			return nil, fmt.Errorf("start an event loop: %w", err)
 		}
 		l := &loop{marker: marker, poller: poller, sockets: make(map[int32]*loopSocket), input: make([]byte, readSize)}
-		l.worker = server.config.NewWorker(Thread{Index: i, Loop: l, Wake: poller.Wake, ScratchBytes: 4 * WriteSize})
+		l.worker = server.config.NewWorker(Thread{Index: i, Loop: l, Wake: poller.Wake, AllowNaps: l.allowNaps, ScratchBytes: 4 * WriteSize})
 		l.upstreams = wait.NewUpstreams(poller, l.Post)
 		l.subloop = wait.NewSubloop(poller, l.handle, l.worker.Turn)
 		t.loops = append(t.loops, l)
@@ -95,6 +95,8 @@ func (l *loop) Attach(socket *net.TCPConn, readable func() (owed bool), writable
 }
 
 func (l *loop) IsInline() bool { return l.subloop.IsInline() }
+
+func (l *loop) allowNaps() { l.subloop.AllowNaps() }
 
 func (l *loop) handle(events []unix.EpollEvent) {
 	queue := l.marker.observe(l.poller, events, l.worker.BeginInput())

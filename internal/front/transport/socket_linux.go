@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lanternfall.example/tallow/internal/sys/raw"
 	"lanternfall.example/tallow/internal/sys/wait"
 )
 
@@ -23,6 +22,9 @@ type loopSocket struct {
 	fd       int32
 	interest uint32
 	hungUp   bool // the client's FIN or reset has been seen, perhaps ahead of unread input
+	// See acks_linux.go.
+	sparesAcks bool
+	leftBytes  int
 }
 
 func (s *loopSocket) noteHangUp(events uint32) {
@@ -76,7 +78,7 @@ func (s *loopSocket) LookForHangUp() {
 
 func (s *loopSocket) UnreadBytes() int {
 	unread, _ := unix.IoctlGetInt(int(s.fd), countUnread) // zero for a socket that has failed
-	return unread
+	return max(unread-s.leftBytes, 0)
 }
 
 func (s *loopSocket) UnsentBytes() int {
@@ -86,19 +88,19 @@ func (s *loopSocket) UnsentBytes() int {
 
 // Read reads once, and reports whether there may be more. If there is, the poller says so again.
 func (s *loopSocket) Read() (more bool) {
-	n, err := raw.Receive(uintptr(s.fd), s.loop.input)
+	input, more, err := s.receive(s.loop.input)
 	switch {
 	case errors.Is(err, unix.EAGAIN):
 	case err != nil:
 		s.client.Disconnect()
-	case n == 0:
+	case len(input) == 0:
 		s.client.EndInput()
 	case s.tls != nil:
-		s.decrypt(s.loop.input[:n])
+		s.decrypt(input)
 	default:
-		s.client.Receive(s.loop.input[:n])
+		s.client.Receive(input)
 	}
-	return n == len(s.loop.input)
+	return more
 }
 
 func (s *loopSocket) decrypt(ciphertext []byte) {
@@ -174,6 +176,7 @@ func (s *loopSocket) CloseWrite() {
 
 func (s *loopSocket) Close() {
 	s.leave()
+	_ = s.takeLeftByte() // or the peer would get a reset, and lose what it has yet to be sent
 	s.outlet.Close()
 	delete(s.loop.sockets, s.fd)
 	s.loop.poller.CloseDescriptor(s.fd)

@@ -61,6 +61,8 @@ type Socket interface {
 type Pollable interface {
 	// Read gives the Client what one read brings, and reports whether there may be more.
 	Read() (more bool)
+	// SpareAcks says that the peer sends while it is owed replies, which can carry the acknowledgements. Each read then takes two system calls.
+	SpareAcks()
 }
 
 // A Client is told what happens to its Socket.
@@ -112,6 +114,8 @@ type Thread struct {
 	Loop Loop
 	// Wake causes a turn. Any goroutine may call it.
 	Wake func()
+	// AllowNaps goes with Loop. It says that input can wait for a millisecond, for the next few turns. Only a turn may call it.
+	AllowNaps func()
 	// ScratchBytes is the largest buffer that the Worker should keep between turns.
 	ScratchBytes int
 }

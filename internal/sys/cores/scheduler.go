@@ -41,6 +41,9 @@ func (s *Scheduler) WorkedOnSockets(duration time.Duration) { s.sockets.Add(int6
 // ExpectClients says that the node is taking over a hot key.
 func (s *Scheduler) ExpectClients() { s.policy.expectClients() }
 
+// MayNap reports whether the main goroutine has no core to spin on, and little work but its sockets. A nap delays its peers' messages too.
+func (s *Scheduler) MayNap() bool { return !s.policy.Spins && s.policy.meanMain < workToSpin }
+
 // Plan ends a pass of the main goroutine, and takes its other work in that. There must be several a second.
 func (s *Scheduler) Plan(now time.Time, worked time.Duration) Plan {
 	s.main += worked

@@ -8,15 +8,22 @@ import (
 
 // Receive reads what a socket has, and never waits. It skips the file layer that read passes through.
 func Receive(socket uintptr, buffer []byte) (int, error) {
-	return transfer(unix.SYS_RECVFROM, socket, buffer)
+	return transfer(unix.SYS_RECVFROM, socket, buffer, 0)
+}
+
+// Peek is Receive, but leaves the input in the socket.
+func Peek(socket uintptr, buffer []byte) (int, error) {
+	return transfer(unix.SYS_RECVFROM, socket, buffer, unix.MSG_PEEK)
 }
 
 // Send writes what a socket will take, and never waits.
-func Send(socket uintptr, data []byte) (int, error) { return transfer(unix.SYS_SENDTO, socket, data) }
+func Send(socket uintptr, data []byte) (int, error) {
+	return transfer(unix.SYS_SENDTO, socket, data, 0)
+}
 
-func transfer(call, socket uintptr, data []byte) (int, error) {
+func transfer(call, socket uintptr, data []byte, flags uintptr) (int, error) {
 	count, _, errno := unix.RawSyscall6(call, socket, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)),
-		unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+		flags|unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

@@ -22,6 +22,12 @@ func FutexWait(word *atomic.Uint32, value uint32) {
 	_, _ = sleep(unix.SYS_FUTEX, uintptr(unsafe.Pointer(word)), futexWait, uintptr(value), 0, 0, 0)
 }
 
+// FutexWaitFor is FutexWait for a short time. It keeps the processor, since the monitor thread wakes many times for each that is taken back.
+func FutexWaitFor(word *atomic.Uint32, value uint32, longest time.Duration) {
+	limit := unix.NsecToTimespec(int64(longest))
+	_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(word)), futexWait, uintptr(value), uintptr(unsafe.Pointer(&limit)), 0, 0)
+}
+
 // FutexWake ends one FutexWait on word. It never sleeps.
 func FutexWake(word *atomic.Uint32) {
 	_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(word)), futexWake, 1)

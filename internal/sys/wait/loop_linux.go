@@ -27,6 +27,7 @@ type Loop struct {
 	watched   sync.Map // of func(), by descriptor
 	scheduler *cores.Scheduler
 	sender    *sender
+	napsLeft  int
 }
 
 // NewLoop returns a Loop with up to so many socket threads, which does nothing until Run is called. It lasts as long as the process.
@@ -107,9 +108,13 @@ func (l *Loop) Run(turn func() (more bool)) {
 		go r.runSocketThread()
 	}
 	var plan cores.Plan
+	var began time.Time
 	for busy := false; ; {
+		if !busy && l.napsLeft > 0 {
+			l.nap(began)
+		}
 		events := l.poller.next(busy, mainSpinTime(plan))
-		began := time.Now()
+		began = time.Now()
 		var onSockets time.Duration
 		if l.readSubloops(events) {
 			onSockets = time.Since(began)
@@ -124,6 +129,19 @@ func (l *Loop) Run(turn func() (more bool)) {
 		ended := time.Now()
 		l.scheduler.WorkedOnSockets(onSockets + ended.Sub(turned))
 		plan = l.replan(ended, turned.Sub(began)-onSockets)
+	}
+}
+
+// napTime is the least time from the start of one pass to the next, unless there is a Wake.
+const napTime = time.Millisecond
+
+// nap lets events gather, so that one wake-up serves them all.
+func (l *Loop) nap(passBegan time.Time) {
+	if l.napsLeft--; l.scheduler.MayNap() {
+		tryBlock(func() bool { // a nap keeps a processor, as any blocked waiter does
+			l.poller.nap(napTime - time.Since(passBegan))
+			return true
+		})
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 	awake uint32 = iota
 	asleep
 	woken
+	napping // only a Poller
 )
 
 // A Poller is a level-triggered epoll set, for one goroutine to wait on.
@@ -99,6 +100,14 @@ func (p *Poller) next(busy bool, spinTime time.Duration) []unix.EpollEvent {
 	return p.ready
 }
 
+// nap ends early for a Wake, but not for an event.
+func (p *Poller) nap(length time.Duration) {
+	if length > 0 && p.state.CompareAndSwap(awake, napping) {
+		raw.FutexWaitFor(&p.state, napping, length)
+		p.state.CompareAndSwap(napping, awake)
+	}
+}
+
 func (p *Poller) spin(began time.Time, spinTime time.Duration) (found bool) {
 	var spun time.Duration
 	for {
@@ -141,7 +150,9 @@ func (p *Poller) pollOrArm(gate uintptr) (done bool) {
 
 // Wake ends the current wait, or else the following one. Any goroutine may call it, even after Close.
 func (p *Poller) Wake() {
-	if p.state.Swap(woken) == asleep {
+	if was := p.state.Swap(woken); was == napping {
+		raw.FutexWake(&p.state)
+	} else if was == asleep {
 		_ = p.rawAlarm.Control(raw.Signal)
 	} else if parent := p.parent.Load(); parent != nil {
 		parent.Wake()

@@ -29,6 +29,14 @@ func (s *Subloop) Stop() { s.stopped = true }
 // IsInline reports whether the subloop runs on a Loop's goroutine now. Only input and output may call it.
 func (s *Subloop) IsInline() bool { return s.runner != nil && s.runner == s.runner.loop.runner }
 
+// AllowNaps says that input can wait for a nap, for the next few passes. Only input and output may call it.
+func (s *Subloop) AllowNaps() {
+	const passes = 16
+	if s.IsInline() {
+		s.runner.loop.napsLeft = passes
+	}
+}
+
 // Run returns after Stop. Without a parent, or if that cannot take it, the subloop runs on the caller's goroutine.
 func (s *Subloop) Run(parent *Loop) {
 	if parent != nil && parent.watch(s) == nil {
