@@ -46,6 +46,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [four-node-placement](four-node-placement.md): In a cluster of four, each node leads all its copysets.
 - [hot-partitions](hot-partitions.md): A hot partition's primary goes to a machine with spare cores.
 - [edges](edges.md): Nodes serve a hot slot as gateways do, and the controllers choose how many.
+- [busy-edges](busy-edges.md): What an edge spends on packets and wake-ups, and why it collapsed after a stall.
 - [crowded-balancing](crowded-balancing.md): Primaries change hands less readily when all machines lack CPU.
 - [repair](repair.md): Stuck moves don't use up the limit on moves, and one end of a broken link counts as lost.
 - [readiness](readiness.md): A replica judges its own readiness, and a last copy is repaired without the grace period.

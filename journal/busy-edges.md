@@ -1,0 +1,66 @@
+# What a busy edge spends
+
+## The problem
+
+On a cluster, [32 edges of 2 cores were the limit](where-time-goes.md#with-a-primary-of-eight-cores-at-cd48fbb3) of the world event. The most starved one set the tail, and after a fault it did not catch up.
+
+We gave one edge its real share: 100 stock clients with 12,500 requests a second, and 97,000 more updates that reach the primary another way. It had a network namespace of its own, joined to the rest by a small program on its two cores.
+That program burns 35 µs for each packet, which makes it as costly as the cluster's tunnel. The edge spaced its batches as one of 16 would. The scripts are in 7a65817c, under `x`.
+
+This gave the cluster's 18,000 packets a second, and **a fifth of them carried nothing.** Linux acknowledges every second short packet at once, if a read empties the socket.
+
+| the edge's own CPU, with 10 million members and 62,000 changes a second, on a busy machine | |
+| --- | --- |
+| Sleeping and waking threads, 5,000 times a second | 21% |
+| Sending and receiving | 20% |
+| Applying changes, two thirds of it fetching ahead | 17% |
+| Running reads | 8% |
+
+Applying takes 1.6 to 1.8 µs a change, or a tenth of what the edge and its tunnel use together. So we went for packets and wake-ups, and left the tree alone.
+
+## Packets and wake-ups
+
+| change | rule |
+| --- | --- |
+| Spare acknowledgements | A read leaves the last byte in the socket, so the next reply carries the acknowledgement. It costs a second system call, and begins when a client sends while it is owed a reply from a copy |
+| Hold replies | A reply that has taken over 8 ms waits up to half of the excess, and 25 ms at most, if the connection's next call was sent within that time |
+| Nap | While replies take that long, a node without a spare core looks at its sockets once a millisecond, unless its own threads wake it |
+
+Each row is the median of six runs of 6 s, or of three from the fifth row on, with the range of the p99. The machine was quiet, the board had 5 million members, and the log took 3 ms. An update by the other way took about 25 ms, so no wait here can be shorter.
+
+| at 19,000 requests a second | the edge, cores | its tunnel | packets a second | p50, ms | p99 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 0.64 | 1.27 | 26,000 | 83 | 171 (129 to 459) |
+| Naps alone | 0.56 | 1.24 | 26,100 | 51 | 124 (91 to 142) |
+| Spared acknowledgements alone | 0.64 | 1.12 | 22,100 | 66 | 140 (109 to 155) |
+| Held replies alone | 0.64 | 1.15 | 23,200 | 41 | 107 (88 to 130) |
+| Those two | 0.65 | 1.00 | 19,600 | 33 | 92 (86 to 97) |
+| **All three** | 0.55 | 0.93 | 19,300 | 35 | 76 (75 to 76) |
+| With holds of the whole excess | 0.54 | 0.84 | 16,900 | 43 | 80 (71 to 246) |
+| With naps of 2 ms | 0.53 | 0.90 | 18,500 | 39 | 79 (79 to 287) |
+
+At 12,500 a second the edge was not full. All three took it from 1.51 cores to 1.24, and its p99 from 76 ms to 64. The worst runs were those in which the host withheld CPU, and the primary fell behind.
+In these trials the naps were always on.
+
+**What failed.** Holds alone save less than they seem to, since each reply that is spared draws an acknowledgement in its place. The first naps gave up their processor, and the runtime's monitor thread then woke so often that the edge used more CPU than before.
+
+**What it costs.** A nap also delays the node's other partitions, by up to a millisecond for each message. So a node whose core is a quarter busy takes none. An edge that is killed now resets those connections, where it used to close them.
+
+## Past the limit
+
+With deep batches, two cores serve over 150,000 requests a second. But a surge or a stall could end in a collapse: 8 s at 240,000 a second took 90 s and 82 million resends to work off, with whole seconds of nothing served. There were two causes.
+
+1. [A drain did not end its chain of refusals](bugs/drain-ended-no-chain.md).
+2. Each connection put 4,096 commands into the copy's one stream. With 100 connections that queue outlasted their timeout of 2 s, so all were refused and sent again.
+
+All connections now share room for 32,768 calls at copies, and the rest of a backlog waits in the sockets. Our first rule gave a connection as many calls as there was room left. In a model of 100 connections its shares went round in waves, so they are now simply equal.
+
+After both, and on a very busy machine, 80,000 requests a second with a stall of 5 s were all served within 3 to 5 s of the last, in two runs. Before, such a run still had a backlog when its requests timed out at 20 s.
+
+## Not built: leaving an edge that is behind
+
+| option | verdict |
+| --- | --- |
+| The edge sends some connections on by `MOVED` | A stock client then fetches the slots, and one with a host of its own is shown the same edge again. Every node would have to know of the move |
+| The controllers drop an edge that stays slow | When all are near their limit, its clients overload the next. And a replacement takes a fill |
+| **The map gives each edge a weight,** which the controllers lower while its waits are several times the median edge's | The one to build. All nodes deal by it, a slow primary changes no weight, and clients move once, as they do when an edge opens. It needs each edge's waits in its reports, and a place in the simulator |
