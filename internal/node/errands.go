@@ -99,11 +99,16 @@ func (d *errandDesk) start(requests []*call.Request) {
 	}
 }
 
-func (d *errandDesk) end(request *call.Request) {
-	var answer twophase.Answer
+// answerTo returns that of a step that has ended, or the zero Answer after an error.
+func answerTo(request *call.Request) (answer twophase.Answer) {
 	if reply, err := resp.Decode(request.Reply.Body, resp.RESP3); err == nil && reply.Kind == resp.Bulk {
 		answer, _ = twophase.ParseAnswer(reply.Bytes) // this node has made it
 	}
+	return answer
+}
+
+func (d *errandDesk) end(request *call.Request) {
+	answer := answerTo(request)
 	d.outcomes = wire.AppendUint(wire.AppendBytes(d.outcomes, request.Payload), uint64(answer.Outcome))
 	if answer.Outcome == twophase.Ordered {
 		d.outcomes = answer.Order.Append(d.outcomes)

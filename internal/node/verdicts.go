@@ -11,20 +11,18 @@ import (
 )
 
 // Conclude implements server.Backend.
-func (n *Node) Conclude(verdict twophase.Step) {
+func (n *Node) Conclude(verdict twophase.Step, answered func(twophase.Outcome)) {
 	n.Post(func() {
-		n.logVerdict(verdict, func() { n.sendErrands([]twophase.Errand{n.sweeps.Insist(verdict)}) })
+		request := &call.Request{Partition: verdict.Slot.Partition(len(n.Map().Partitions)), Write: true, Payload: verdict.AppendPayload(nil, nil)}
+		request.Owner = ownRequest(func() {
+			if request.Outcome != call.Done || resp.IsError(request.Reply.Body) {
+				n.sendErrands([]twophase.Errand{n.sweeps.Insist(verdict, answered)})
+			} else if answered != nil {
+				answered(answerTo(request).Outcome)
+			}
+		})
+		n.host.Submit(request)
 	})
-}
-
-func (n *Node) logVerdict(verdict twophase.Step, failed func()) {
-	request := &call.Request{Partition: verdict.Slot.Partition(len(n.Map().Partitions)), Write: true, Payload: verdict.AppendPayload(nil, nil)}
-	request.Owner = ownRequest(func() {
-		if request.Outcome != call.Done || resp.IsError(request.Reply.Body) {
-			failed()
-		}
-	})
-	n.host.Submit(request)
 }
 
 // reportPops answers transfer.VerbPops, on the core.

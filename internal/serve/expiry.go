@@ -87,8 +87,8 @@ func (in *inflight) expire(by time.Duration) {
 func (in *inflight) expireOverdue(by time.Duration) {
 	r := in.replica
 	switch {
-	case !r.Serving() && slices.ContainsFunc(in.writes.Items(), in.isPatient):
-		in.giveUpWhere(in.isPatient, func(p pending) bool { return p.arrived <= by })
+	case !r.Serving() && slices.ContainsFunc(in.writes.Items(), r.host.isPatient):
+		in.giveUpWhere(r.host.isPatient, func(p pending) bool { return p.arrived <= by })
 		return
 	case in.writes.Len() == 0 || !r.Serving() || in.writes.Front().arrived > by && r.HasWorkingQuorum():
 		in.expire(by)
@@ -105,7 +105,7 @@ func (in *inflight) expireOverdue(by time.Duration) {
 		return p.arrived <= by || p.Abandoned.Load()
 	}
 	willDeliver := func(p pending) bool {
-		return in.isPatient(p) || p.Takes && p.at.Seq <= r.Commit() && (p.InRuns || !p.Abandoned.Load())
+		return r.host.isPatient(p) || p.Takes && p.at.Seq <= r.Commit() && (p.InRuns || !p.Abandoned.Load())
 	}
 	in.giveUpWhere(willDeliver, isLate)
 }

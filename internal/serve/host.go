@@ -34,6 +34,7 @@ type Host struct {
 	timeless   bool
 
 	partitions []*partition // by ID; nil where this node holds no copy
+	strays     []*offer
 
 	period  period
 	starved fifo.Queue[*replica.Replica] // came when a Flush had no time left
@@ -107,6 +108,7 @@ func (h *Host) SetTime(now time.Duration) {
 func (h *Host) Tick(wall int64, diskStalled bool) {
 	h.tickTimeless()
 	h.tickOverload()
+	h.tickStrays()
 	h.Host.Tick(wall, diskStalled)
 }
 

@@ -81,7 +81,11 @@ func (in *inflight) abandon() {
 	r := in.replica
 	r.cancelRunning()
 	for len(in.offers) > 0 {
-		in.giveUpOffer(in.offers[0])
+		if o := in.offers[0]; r.lead == nil && o.isOwn() && r.host.isPatient(o.pending) {
+			in.makeStray(o)
+		} else {
+			in.giveUpOffer(o)
+		}
 	}
 	in.expire(r.host.now)
 }

@@ -36,6 +36,9 @@ type offer struct {
 	isDelivered bool
 }
 
+// isOwn reports whether this node has the client's socket.
+func (o *offer) isOwn() bool { return o.PopOwner != nil && o.PopOwner.Withdraw != nil }
+
 // keepsPop is told of each request whose entry has been applied, and reports whether that must not be answered yet.
 func (a *admission) keepsPop(p pending, lock *twophase.Lock) bool {
 	r, in := a.replica, &a.replica.inflight
@@ -106,9 +109,9 @@ func (r *partition) reviewOffers() {
 				accepted = append(accepted, o.lock.Version)
 			}
 		case r.lead != nil, o.isSentOn, !r.BetterElsewhere():
-		case o.PopOwner != nil && o.PopOwner.Withdraw != nil:
+		case o.isOwn():
 			o.isSentOn = true
-			o.PopOwner.Withdraw()
+			o.PopOwner.Withdraw(twophase.FinishOfPop(o.lock.Attempt, o.lock.Slot, false), nil)
 		default:
 			in.giveUpOffer(o) // its gateway asks the new primary
 		}
@@ -177,7 +180,7 @@ func (r *partition) turnOf(o *offer) (after *offer, hasTurn bool) {
 }
 
 func (r *partition) keepsOrder(o *offer) bool {
-	return r.maySendEarly(o) || o.PopOwner != nil && o.PopOwner.Withdraw != nil
+	return r.maySendEarly(o) || o.isOwn()
 }
 
 func (r *partition) maySendEarly(o *offer) bool {
@@ -234,7 +237,7 @@ func (r *partition) tickOffers() {
 		case !h.Machine.Blocks(r.id).Has(o.lock) && r.running == nil: // a restore has dropped it
 			in.giveUpOffer(o)
 		case !works:
-			if !in.isPatient(o.pending) && (o.Abandoned.Load() || o.HasExpired() || h.now-o.started >= h.tuning.Hold) {
+			if !r.host.isPatient(o.pending) && (o.Abandoned.Load() || o.HasExpired() || h.now-o.started >= h.tuning.Hold) {
 				in.giveUpOffer(o)
 			}
 		case r.running == nil && r.lead.openPop(o.lock).verdictAt <= r.Applied():

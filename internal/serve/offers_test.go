@@ -281,21 +281,52 @@ func TestOpenBugSilentGatewayLosesItsJobIfItsPrimaryDiesAndABackupRestarts(t *te
 	knownbug.Expect(t, "Q2", p.lossOfAJob("no replica was told of a release"))
 }
 
-// The backup has heard of the release, but its answer is lost. Only the log would tell the old primary that the pop has run.
-func TestOpenBugCutOffNodeLosesItsJobIfItsCopyIsReplaced(t *testing.T) {
-	p := newSuccessor()
-	p.missesReleases = true
-	p.backup.HearReleases(false)
-	take := p.take()
-	p.expectEnded(t)
-	p.r.Interrupt(replica.CopyLost)
-	p.backup.HearReleases(true)
-	p.succeed(true)
-	var symptom error
-	if take.Outcome == call.Unknown {
-		symptom = p.lossOfAJob("its client has had UNKNOWN")
+// The backup has heard of the release, but its answer is lost. So the next primary may run the pop.
+func TestCutOffNodeWhoseCopyIsReplacedAsksWhetherItsPopHasRun(t *testing.T) {
+	for name, c := range map[string]struct {
+		then func(h *Host, take *call.Request, answer func(twophase.Outcome))
+		want call.Outcome
+	}{
+		"it has":          {func(_ *Host, _ *call.Request, answer func(twophase.Outcome)) { answer(twophase.Ended) }, call.Done},
+		"it is withdrawn": {func(_ *Host, _ *call.Request, answer func(twophase.Outcome)) { answer(twophase.Done) }, call.Unknown},
+		"the client leaves": {func(h *Host, take *call.Request, answer func(twophase.Outcome)) {
+			take.Abandoned.Store(true)
+			h.tickStrays()
+			answer(twophase.Ended)
+		}, call.Unknown},
+		"nobody answers": {func(h *Host, _ *call.Request, _ func(twophase.Outcome)) {
+			h.pass(longestDoubt)
+			h.tickStrays()
+		}, call.Unknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newSuccessor()
+			p.missesReleases = true
+			p.backup.HearReleases(false)
+			take := p.take()
+			var answer func(twophase.Outcome)
+			take.Removes, take.PopOwner = true, &call.PopOwner{Withdraw: func(verdict twophase.Step, answered func(twophase.Outcome)) {
+				if answer = answered; verdict.Commit || !slices.Equal(verdict.Attempt, take.PopName) {
+					t.Errorf("its verdict is %+v", verdict)
+				}
+			}}
+			p.expectEnded(t)
+			take.Reply.Body = []byte("+job\r\n")
+			p.r.Interrupt(replica.EpochEnded)
+			p.r.Interrupt(replica.CopyLost)
+			p.r.Close()
+			if p.r.host.tickStrays(); len(p.ended) > 0 {
+				t.Fatalf("it has ended with outcome %d, and not asked", take.Outcome)
+			}
+			if behind := (call.Turn{Refusals: take.Refusals, Number: take.Number + 1, Since: take.Number}); !behind.FollowsRefusalIn(take.Partition) {
+				t.Error("a command that was sent behind it may run")
+			}
+			c.then(p.r.host, take, answer)
+			if hasReply := len(take.Reply.Body) > 0; len(p.ended) != 1 || take.Outcome != c.want || hasReply != (c.want == call.Done) {
+				t.Errorf("it has ended %d times, with outcome %d and %q", len(p.ended), take.Outcome, take.Reply.Body)
+			}
+		})
 	}
-	knownbug.Expect(t, "Q2", symptom)
 }
 
 func TestSetsOfTakesHaveExceptionsOnlyFromLevel6(t *testing.T) {

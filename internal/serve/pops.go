@@ -136,6 +136,6 @@ func mayRemove(c *call.Call) bool {
 }
 
 // isPatient reports whether a logged write is kept until its fate is known, although its time is over.
-func (in *inflight) isPatient(p pending) bool {
-	return p.Removes && !p.Impatient.Load() && !p.Abandoned.Load() && in.replica.host.now-p.started < longestDoubt
+func (h *Host) isPatient(p pending) bool {
+	return p.Removes && !p.Impatient.Load() && !p.Abandoned.Load() && h.now-p.started < longestDoubt
 }

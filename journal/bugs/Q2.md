@@ -47,10 +47,17 @@ The simulator sends no provisional takes, so it says nothing of these fixes.
 
 ## A node whose copy is replaced
 
-**Open** (`TestOpenBugCutOffNodeLosesItsJobIfItsCopyIsReplaced`). A checker lost one job this way, in 51 faults on five copies with a `--repair-after` of 3 s. The cause is inferred from the times and the code.
+**How it showed.** A checker lost one job this way, in 51 faults on five copies with a `--repair-after` of 3 s.
 A primary told its backups of its own client's pop, and was cut off before their answers came. Its successor ran the pop. The old primary would have learned that from the log, and delivered the reply. But its replica had been moved meanwhile, so it answered `UNKNOWN`.
 
-A gateway asks again under its request ID, and a node's own pop has none. The cure would be to remember under the pop's name that it has run, and to have the node ask the new primary.
+**Fix** (P6). A gateway asks again under its request ID, and a node's own pop has none. From level 6 a slot remembers each such pop that it has run without its node.
+A deposed node that loses its copy keeps the reply, withdraws the pop, and delivers the reply if it is told that this came too late (`serve/strays.go`). Otherwise its client gets `UNKNOWN` as before, and the job is in its list.
+
+The record has the date of the pop's lock. That of its name would not do: a `BLPOP` is named as it begins to wait, which may be longer ago than IDs are kept.
+It is written only when the primary gives the verdict, so a pop that its node confirms costs nothing more. A full disk leaves none, and a client waits for five minutes at most.
+
+**Tests.** `TestCutOffNodeWhoseCopyIsReplacedAsksWhetherItsPopHasRun` and `TestLateWithdrawalLearnsWhetherANodesPopWasRunWithoutIt`.
+Real processes were tried with a build that dropped the backups' answers on demand. A cut and a move lost the job of a `BLPOP` and of an `LPOP` without the fix, and neither with it, nor did a pause.
 
 ## Second reader
 

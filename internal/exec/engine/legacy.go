@@ -58,6 +58,8 @@ const (
 	sinceOwnTimesInStacks = clustermap.Level6
 	// An entry of settings ages the request IDs before it takes effect.
 	sinceIDHolds = clustermap.Level6
+	// A node's pop that has run without its verdict leaves no record.
+	sinceSweptPopsAreNoted = clustermap.Level6
 )
 
 // noteLevelsLeft carries over what a partition has noted about its old levels into its next settings, and adds to that as it leaves one.

@@ -166,14 +166,10 @@ func runsScript(c *call.Call) bool {
 	return slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.Spec.Is(command.RunsScript) })
 }
 
-// finishShare takes the lock of a share that has voted, or of a pop. It may be nil.
+// finishShare takes the lock of a share that has voted, or of a pop.
 func (x *execution) finishShare(lock *twophase.Lock) error {
 	s, blocks := x.call.Step, x.partition.Blocks()
 	switch {
-	case lock == nil && s.Commit:
-		return nil
-	case lock == nil:
-		return x.barAttempt()
 	case !s.Commit:
 		for _, later := range blocks.Over(lock) {
 			blocks = blocks.WithoutLock(later)

@@ -181,6 +181,8 @@ func (x *execution) repeatPop(c *call.Call, lock *twophase.Lock) {
 func (x *execution) endPop(lock *twophase.Lock) error {
 	pop, verdict := popIn(lock), x.call.Step
 	switch {
+	case pop.RequestID == nil && verdict.Commit && verdict.Swept:
+		return x.noteSweptPop(lock)
 	case pop.RequestID == nil:
 	case verdict.Commit:
 		requests := x.requestsOf(pop, lock.Settings.Level)
@@ -193,6 +195,39 @@ func (x *execution) endPop(lock *twophase.Lock) error {
 		return x.barAttempt()
 	}
 	return nil
+}
+
+// sweptPop returns the request under which a slot remembers that it has run a node's pop without that node's verdict (P6).
+// It has the date of the lock, since the name of a blocking pop may be hours old.
+func (x *execution) sweptPop(lockedAt int64) *idtable.Request {
+	s := x.call.Step
+	return &idtable.Request{Time: lockedAt, Era: x.partition.RequestIDs().Era(), Digest: idtable.DigestOf(s.Name(), []byte("swept")), Slot: uint16(s.Slot), Private: true}
+}
+
+func (x *execution) noteSweptPop(lock *twophase.Lock) error {
+	if x.tx.Settings().Level < sinceSweptPopsAreNoted || x.grant().Growth == 0 {
+		return nil
+	}
+	x.tx.PrepareEnd(0)
+	x.remembered = true
+	return x.partition.RequestIDs().Import(idtable.Record{Request: *x.sweptPop(lock.Time())})
+}
+
+// finishWithoutLock takes a Finish that is early or late. It tells an owner who asks whether the pop was run without it.
+func (x *execution) finishWithoutLock() (twophase.Outcome, error) {
+	s, answer := x.call.Step, twophase.Done
+	if s.Commit {
+		return answer, nil
+	}
+	if s.Age != 0 && x.reply != nil {
+		outcome, _, err := x.lookUpID(x.partition, x.sweptPop(s.Age/1000), x.entry.Time)
+		if err != nil {
+			return 0, err
+		} else if outcome == idtable.Stored {
+			answer = twophase.Ended
+		}
+	}
+	return answer, x.barAttempt()
 }
 
 // refusesWithdrawn refuses a pop that a verdict has overtaken. Without a request ID that can't happen, since it is sent only once.

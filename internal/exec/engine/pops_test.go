@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -87,6 +88,33 @@ func TestTakeThatFindsNothingOrIsOvertakenByItsVerdictLocksNothing(t *testing.T)
 		t.Errorf("got %s, want %s", got, want)
 	}
 	n.expectSameOnBackup()
+}
+
+// The worker has waited for longer than request IDs are kept, and its pop was named as it began.
+func TestLateWithdrawalLearnsWhetherANodesPopWasRunWithoutIt(t *testing.T) {
+	for _, c := range []struct {
+		isSwept, runs bool
+		answer, left  string
+	}{{true, true, "ended", ":0"}, {true, false, "done", ":1"}, {false, false, "done", ":1"}} {
+		n := newSteppingNode(t)
+		name := attemptNames.Append(nil, requestid.Dating{Time: n.now})
+		n.wait(24 * time.Hour)
+		n.take(nil, "RPUSH q a")
+		n.take(name, "BLPOP q 0")
+		var inquiry twophase.Step
+		n.onCore(func() { inquiry = twophase.InquiryOfPop(n.engine.Blocks(testPartition).Locks()[0]) })
+		if sweep := twophase.FinishOfPop(name, inquiry.Slot, c.runs); c.isSwept {
+			sweep.Swept = true
+			n.finish(n.submit(sweep.AppendPayload(nil, nil), true))
+		}
+		n.wait(time.Minute)
+		n.reopen()
+		for range 2 {
+			(&attempt{node: n}).send(inquiry, nil, c.answer)
+		}
+		n.expect("LLEN q", c.left)
+		n.expectSameOnBackup()
+	}
 }
 
 func TestLockOfATakeIsStored(t *testing.T) {

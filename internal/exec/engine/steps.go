@@ -200,11 +200,14 @@ func (x *execution) applyStep() (err error) {
 		answer.Outcome, err = x.prepareShare()
 	case twophase.Finish:
 		x.finishing = x.partition.Blocks().LockOf(s)
-		if lock := x.finishing; lock == nil && s.IsOpen {
+		switch lock := x.finishing; {
+		case lock == nil && s.IsOpen:
 			err = x.repeatOpenShare()
-		} else if lock != nil && lock.IsOpen {
+		case lock == nil:
+			answer.Outcome, err = x.finishWithoutLock()
+		case lock.IsOpen:
 			answer.Outcome, err = x.finishOpenShare(lock)
-		} else {
+		default:
 			err = x.finishShare(lock)
 		}
 	case twophase.Decide, twophase.GiveUp:

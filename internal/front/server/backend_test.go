@@ -82,7 +82,7 @@ func (b *fakeBackend) Time() int64          { return 1_799_145_600_000 }
 
 func (b *fakeBackend) IsFull(p clustermap.PartitionID) bool { return b.full[p].Load() }
 
-func (*fakeBackend) Conclude(twophase.Step) {}
+func (*fakeBackend) Conclude(twophase.Step, func(twophase.Outcome)) {}
 
 func (b *fakeBackend) IsShared(clustermap.PartitionID) bool { return b.behind.Load() }
 func (b *fakeBackend) IsBehind() bool                       { return b.behind.Load() }

@@ -18,10 +18,10 @@ func (h *handler) namePop(op *conn.Call, id []byte) {
 	case op.Provisional:
 		op.PopName = h.server.popNames.Append(nil, requestid.Dating{Time: backend.Time()})
 		name, slot := op.PopName, op.Slot
-		op.PopOwner = &call.PopOwner{Withdraw: func() { backend.Conclude(twophase.FinishOfPop(name, slot, false)) }}
+		op.PopOwner = &call.PopOwner{Withdraw: backend.Conclude}
 		op.Verdict = func(delivered bool) {
 			if op.PopName != nil && (op.PopOwner.HasLocked || !delivered) {
-				backend.Conclude(twophase.FinishOfPop(name, slot, delivered))
+				backend.Conclude(twophase.FinishOfPop(name, slot, delivered), nil)
 			}
 		}
 	}

@@ -35,7 +35,8 @@ type Backend interface {
 	// Post runs f on the core soon, and never waits. The server reads and closes each [call.Stream] this way.
 	Post(f func())
 	// Conclude takes the verdict on a provisional pop to the primary of its slot, whichever node that is. It never waits.
-	Conclude(verdict twophase.Step)
+	// answered, unless it is nil, is run on the core once that primary has answered.
+	Conclude(verdict twophase.Step, answered func(twophase.Outcome))
 	// ScanElsewhere returns the neutral reply of a partition's primary, on another node, to the payload of a SCAN.
 	ScanElsewhere(ctx context.Context, partition clustermap.PartitionID, payload []byte) ([]byte, error)
 	// Map returns the newest map, or nil before the first. It is called for every

@@ -97,7 +97,8 @@ type PopOwner struct {
 	// SendEarly sends the gateway a reply ahead of the request's end. It is nil for a gateway of release 0.4.
 	SendEarly func(EarlyReply)
 	// Withdraw has this node, which is the owner and no longer the primary, give its verdict against the pop.
-	Withdraw func()
+	// answered, unless it is nil, gets the new primary's answer on the core.
+	Withdraw func(verdict twophase.Step, answered func(twophase.Outcome))
 	// HasLocked is set by the core once the pop has locked its keys. One that has found nothing needs no confirmation.
 	HasLocked bool
 }

@@ -24,6 +24,7 @@ const (
 	// Locked says that another attempt has a key, or waits for it. A Prepare or a Finish has changed nothing, and a Decide has Aborted.
 	Locked
 	// Ended says that a Prepare came too late for its attempt or its round, or that a key which a Peek watches has changed.
+	// It also tells a node that its withdrawal came too late, and that the pop has run (P6).
 	Ended
 	// Committed is the pivot's word that the attempt has committed. The reply is the block's, if the step had the identity.
 	Committed

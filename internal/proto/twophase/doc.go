@@ -105,6 +105,8 @@
 //     If one is withdrawn, those over it are dropped and started again. One that is confirmed confirms those under it (stack.go).
 //   - P5: No reply reaches its client before those under it have. The primary waits for their verdicts, unless they have the
 //     same owner. That owner gets several replies at once, and passes them on in order (client/driver/poporder.go).
+//   - P6: A node that was deposed with a reply of its own learns from the log whether that pop has run. If it loses its copy first,
+//     the answer to its withdrawal tells, since a slot remembers the pops that it has run without their nodes (serve/strays.go).
 //
 // # Convoys
 //

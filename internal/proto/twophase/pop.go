@@ -16,6 +16,13 @@ func FinishOfPop(name []byte, slot clustermap.Slot, delivered bool) Step {
 	return Step{Kind: Finish, Slot: slot, Pivot: slot, Attempt: name, Era: era, Commit: delivered, date: id.Time}
 }
 
+// InquiryOfPop returns a withdrawal that is answered with Ended if the pop has run without its owner (P6).
+func InquiryOfPop(lock *Lock) Step {
+	withdrawal := FinishOfPop(lock.Attempt, lock.Slot, false)
+	withdrawal.Age = lock.Time() * 1000
+	return withdrawal
+}
+
 // StepOfPop returns a step that names a provisional pop as an attempt.
 func StepOfPop(c *command.Call) *Step { return new(FinishOfPop(c.PopName, slotOf(c), true)) }
 
@@ -31,8 +38,9 @@ func (v *Visitor) isNewPop(records *Records) bool {
 }
 
 // Insist returns the errand for a verdict that the node could not log itself. Insistent repeats that until it has been answered.
-func (s *Sweeper) Insist(verdict Step) Errand {
-	errand := Errand{verdict, new(chore)}
+// The first answer goes to answered.
+func (s *Sweeper) Insist(verdict Step, answered func(Outcome)) Errand {
+	errand := Errand{verdict, &chore{answered: answered}}
 	s.verdicts = append(s.verdicts, errand)
 	return errand
 }

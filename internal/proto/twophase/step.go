@@ -60,6 +60,7 @@ type Step struct {
 	// Wait lets a Prepare or a Decide wait for locked keys. The coordinator must see to it that no cycle can form.
 	Wait bool
 	// Age is when the block was first tried, in Unix microseconds. The oldest waiter gets a key first.
+	// In the withdrawal of a pop it is zero, or the time of the lock if the owner asks whether the pop has run (P6).
 	Age int64
 
 	// IsOpen asks, in a Prepare, for an open share. A partition below clustermap.Level6 ignores that, and votes.

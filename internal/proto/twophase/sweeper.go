@@ -51,6 +51,7 @@ type chore struct {
 	round            int // in which the record was last seen
 	// isAnswered says that one of its errands has had an answer.
 	isAnswered bool
+	answered   func(Outcome) // is nil but for a verdict
 }
 
 // An Errand is a step for the primary of its slot. It may be lost.
@@ -154,6 +155,9 @@ func (e *Errand) IsFor(other Errand) bool { return e.chore == other.chore }
 
 // Next returns the errands that follow from an answer.
 func (e *Errand) Next(answer *Answer) []Errand {
+	if c := e.chore; !c.isAnswered && c.answered != nil {
+		c.answered(answer.Outcome)
+	}
 	e.chore.isAnswered = true
 	switch c := e.chore; {
 	case e.Kind == GiveUp:

@@ -43,3 +43,15 @@ func TestSweepWaitsLongerForACoordinatorThatGoesOn(t *testing.T) {
 		}
 	}
 }
+
+func TestVerdictIsRepeatedUntilItsFirstAnswerHasBeenPassedOn(t *testing.T) {
+	var sweeper Sweeper
+	var answers []Outcome
+	errand := sweeper.Insist(FinishOfPop([]byte(nameFromThisProcess()), 0, false), func(answer Outcome) { answers = append(answers, answer) })
+	repeats := sweeper.Insistent(nil)
+	errand.Next(&Answer{Outcome: Ended})
+	repeats[0].Next(&Answer{Outcome: Done})
+	if left := sweeper.Insistent(nil); !slices.Equal(answers, []Outcome{Ended}) || len(left) > 0 {
+		t.Errorf("its owner was told %v, and %d are still repeated", answers, len(left))
+	}
+}

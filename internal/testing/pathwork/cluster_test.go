@@ -182,7 +182,7 @@ func (c *cluster) Submit(requests []*call.Request) {
 	})
 }
 
-func (c *cluster) Conclude(verdict twophase.Step) {
+func (c *cluster) Conclude(verdict twophase.Step, _ func(twophase.Outcome)) {
 	c.Submit([]*call.Request{{Partition: verdict.Slot.Partition(partitions), Write: true, Payload: verdict.AppendPayload(nil, nil)}})
 }
 
