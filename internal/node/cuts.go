@@ -37,8 +37,18 @@ func (c *cutter) reportEnds(hold time.Duration) transfer.Reply {
 			time.AfterFunc(min(hold, transfer.LongestHold), func() { n.Post(resume) })
 		}
 		reply = transfer.Reply{Outcome: transfer.Done, Ends: c.ends.Positions()}
+		if hold == 0 {
+			reply.Number = int64(n.highestVersions(reply.Ends))
+		}
 	})
 	return reply
+}
+
+func (n *Node) highestVersions(ends []clustermap.LogPosition) (versions uint64) {
+	for _, end := range ends {
+		versions = max(versions, n.engine.Store().Partition(end.Partition).Versions())
+	}
+	return versions
 }
 
 // release ends the hold, and answers with the ends that a cut may use, and the open pops that it must count as delivered.

@@ -26,6 +26,8 @@ type cutLink struct {
 	node    *clustermap.Node
 	// released is the node's last answer to a release, until that is collected.
 	released transfer.Reply
+	// versions is the highest that it has reported with its ends.
+	versions uint64
 }
 
 func (l *cutLink) ends(ctx context.Context, hold time.Duration) ([]clustermap.LogPosition, error) {
@@ -34,6 +36,7 @@ func (l *cutLink) ends(ctx context.Context, hold time.Duration) ([]clustermap.Lo
 		request.Map = standby.Changed // a node that has yet to hear of that still takes writes
 	}
 	reply, err := l.ask(ctx, request)
+	l.versions = max(l.versions, uint64(reply.Number))
 	return reply.Ends, err
 }
 
@@ -114,6 +117,14 @@ func (c *Cutter) Delivered() (names []string, isKnown bool) {
 		link.released = transfer.Reply{}
 	}
 	return names, isKnown
+}
+
+// Versions returns the highest [transfer.Source.Versions] that any survey has found.
+func (c *Cutter) Versions() (versions uint64) {
+	for _, link := range c.links {
+		versions = max(versions, link.versions)
+	}
+	return versions
 }
 
 // Close closes its links.

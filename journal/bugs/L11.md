@@ -96,7 +96,7 @@ A has the same inputs in both, and so has B. Y has right clocks throughout, so A
 **Could they at least never repeat?** Let both clocks say 13:00. A and B then have the same inputs, so only chance can part them, and not with certainty. To part them almost surely, the start must be drawn from a range far wider than a history's versions.
 But Y needs all of that range below the next minute's, and versions must stay below 2⁵³. That leaves under two million numbers for each second, of which a busy partition uses a tenth. So order under right clocks and distinctness under wrong ones exclude each other. We keep the first, which is exact.
 
-**What the proof leaves out.** An archive that ran on after the first recovery holds its versions, so a restore of an earlier instant could read them. It does not: that would cover only some of the runs in which most clocks are wrong.
+**What the proof leaves out.** An archive that ran on after the first recovery holds its versions, and a restore of an earlier instant [now passes them](#an-archive-that-ran-on).
 
 | attempt | why not |
 | --- | --- |
@@ -111,4 +111,25 @@ But Y needs all of that range below the next minute's, and versions must stay be
 
 **The proof holds only where no trace of the first history is left,** but the guarantees claimed it for every restore and recovery. Two traces are common.
 An archive that ran on holds the later versions, as this page admits. And marks outlast a rollback of the folders, and already record recoveries, so they could record the version at which each began.
-Starting above either is exact, and harms no run with right clocks. That it covers only some runs does not make those impossible to fix. **They are open again,** with no test, and the limit is now for the rest.
+Starting above either is exact, and harms no run with right clocks. That it covers only some runs does not make those impossible to fix. The limit is now for the rest.
+
+### An archive that ran on
+
+**Fix.** Nodes report their partitions' highest versions with each survey, and every segment's header keeps the highest so far, with its time.
+A restore of any instant reads the newest sound header, and treats that pair as one more backup whose versions it must pass. Under right clocks that is no higher than where it starts anyway.
+
+| option, judged by reading | why not |
+| --- | --- |
+| Go by the archive's newest instant | It misses a lead that was taken while the archiver was stopped, or before the clocks were put right |
+| Read the newest bases | A chain runs on through a forced recovery, so a base may be from before it |
+| Replay the newest cut too | It doubles the restore's replay, and needs files that may be damaged |
+| Have a node add its partitions' idle time | A step forward that they have yet to log would stay in the archive for good |
+
+**Cost.** Two numbers in a header, and a look at each partition in a survey. Nodes and archivers of 0.4.0 record nothing.
+
+**Test.** `TestRestorePassesTheVersionsThatItsArchiveHasSeenSince`. Without the fix, a version falls by a year's worth.
+
+### Marks
+
+**Still open,** with no test, and not built. To record the version at which a recovery began is not enough. A second one that starts just above it repeats all that the first history went on to give out, and its rolled-back clocks can't say how many those were.
+So each node's mark would have to follow its highest version. Nodes would report that as they register, and a recovery would carry it in the map and in its marker's settings. That changes four formats.

@@ -15,6 +15,15 @@ The cost is a look at the slot's line for each pop, and up to 5 ms more once the
 | A waiter of the other RESP version, a pop across slots, or a Go client's pop | One line for both versions, and the same wait for those pops. The Go client's would hold up other callers' requests |
 | A later round, if it leaves before an earlier one's refusal is read, or its own refusal is read first. A checker has once seen a gateway's longest waiter served last of three, in 542 scenes, after all nodes had been killed and a gateway paused. That was not traced | Each round names the one ahead, and the core refuses it if it has refused that. `TALLOW AFTER` won't do: it would refuse the round for good after any later refusal in its partition |
 
+A second look, by reading only, found none of these cures small, and built none.
+
+| idea | why not |
+| --- | --- |
+| Send the next round before the last one ends | Two rounds under two IDs could each pop. The node would have to swap them in one step, which is a new message |
+| Hold the gateway's pops as a round nears its end | A pop that was sent earlier can be delayed for any time, so that is a guess |
+| One line for both RESP versions | A line has its order from its one link, and a link has one version. `XREADGROUP` and `BZPOPMIN` answer differently in the two |
+| Hold a pop across slots as others are held | Its block has locked other slots by then, and the read that looks for a waiter waits for locks. Two such blocks could wait for each other |
+
 Found by the review of c65b260.
 
 **How it showed.** A job that was pushed during a failover went to any of three waiters. And a block that pushed to two lists gave the first one to a later waiter.

@@ -20,5 +20,6 @@ The referral of a block without a watch had that block's fingerprint, for the sa
 **Cost.** Two more commits for those other commands.
 
 **Open.** Commands within one slot don't pass a coordinator, and still get `IDREUSED`. The client could send them through one after that reply, but they would lose their place in a pipeline. That was not built.
+It would trade a refusal that changes nothing for a write that runs behind later ones. Every true `IDREUSED` would cost the coordinator's commits too, since a node gives the same reply for both, and a client that talks to nodes would gain nothing.
 
 **Tests.** `TestOtherCommandsMayFollowAReferredBlockThatAWatchStopped`, `TestNoOtherCommandsFollowAReferredBlockThatRan`, `TestOtherCommandsMayFollowAReferredBlockThatWasRefused` and `TestOpenBugAReferralRefusesOtherCommandsInOneSlot`.

@@ -25,6 +25,9 @@ func (p *PartitionInfo) Versions() uint64 {
 	return withLead(p.VersionBase+p.Applied.KeyVersion(), p.Time, p.Settings)
 }
 
+// Versions returns that of a snapshot which is taken now.
+func (p *Partition) Versions() uint64 { return withLead(p.Version(), p.State().OwnTime, p.Settings()) }
+
 // OutrunVersions raises versions, from this entry on, to the partition time. Below Level2 the generation comes on top.
 func (tx *Tx) OutrunVersions() {
 	state, floor := tx.records.State, versionAt(tx.records.OwnTime)

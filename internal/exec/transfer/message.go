@@ -40,6 +40,7 @@ const (
 	// VerbEntries asks for the committed entries after each position. Backups send none, but keep them for Reader too.
 	VerbEntries
 	// VerbEnds asks where all the logs end that the node leads, and holds them there for Hold at most.
+	// Without a Hold, the reply's Number is the highest [Source.Versions] of their partitions. Release 0.4 leaves it zero.
 	VerbEnds
 	// VerbRelease follows VerbEnds. It ends the hold, and asks for the ends that have stayed and whose primary is confirmed.
 	VerbRelease

@@ -198,3 +198,37 @@ func TestForcedRecoveryOfTooFewMachinesKeepsVersionsBelowTheTime(t *testing.T) {
 		t.Errorf("versions went from %d to %d, at %d", before, after, time.Now().UnixMicro())
 	}
 }
+
+// The first restore is under clocks that are a year ahead. The second is of the same instant, into a cluster whose clocks are right.
+func TestRestorePassesTheVersionsThatItsArchiveHasSeenSince(t *testing.T) {
+	t.Parallel()
+	old, archive := startClockRig(t, testcluster.Options{}), filepath.Join(t.TempDir(), "archive")
+	old.expect("+OK", "SET", board, "x", "EX", int((3 * year).Seconds()))
+	old.MustRun("archive", archive, "--once")
+	until := time.Now().Add(time.Minute).Format(time.RFC3339)
+	restore := func(r *rig) (version int64) {
+		r.MustRun("restore", archive, "--until", until)
+		reply, _ := r.client.Do(t.Context(), "VERSION", board)
+		version, _ = reply.Int()
+		return version
+	}
+	old.stopWithNotes(time.Time{})
+	old.setClocks(year)
+	old.StartAll()
+	next := startClockRig(t, testcluster.Options{})
+	old.awaitFinding(true, "if they are right run `tallow clock accept`")
+	old.MustRun("clock", "accept")
+	old.awaitWhole()
+	old.client = old.newClient() // the last would be in doubt of a write that it sent to a dead node
+	old.await("the cluster follows its clocks", func() bool { return old.timeError(board) > year/2 })
+	old.expect(":1", "DEL", board)
+	first := restore(old)
+	old.MustRun("archive", archive, "--once")
+	if second := restore(next); second <= first {
+		t.Errorf("the version fell from %d to %d", first, second)
+	}
+	reply, _ := next.client.Do(t.Context(), "TTL", board)
+	if seconds, _ := reply.Int(); time.Duration(seconds)*time.Second < 5*year/2 || time.Duration(seconds)*time.Second > 3*year {
+		t.Errorf("a key that was given three years has %d s left", seconds)
+	}
+}

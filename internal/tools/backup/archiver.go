@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternfall.example/tallow/internal/base/sleep"
+	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/tap"
@@ -252,6 +253,7 @@ type takenCut struct {
 	began time.Time
 	// label is no earlier than the cut's instant, so that a restore until some time has no write that was sent after it.
 	label     int64
+	versions  uint64
 	delivered *deliveredPops
 }
 
@@ -276,7 +278,7 @@ func (a *archiver) tryCut(ctx context.Context) (takenCut, error) {
 	if taken.ends, err = a.cutter.Take(ctx); err != nil {
 		return takenCut{}, err
 	}
-	taken.label = a.clock.now() + 1
+	taken.label, taken.versions = a.clock.now()+1, a.cutter.Versions()
 	if names, isKnown := a.cutter.Delivered(); isKnown {
 		taken.delivered = &deliveredPops{names}
 	}
@@ -296,6 +298,9 @@ func (a *archiver) writeSegment(ctx context.Context, taken takenCut) error {
 	h, m := *a.last, a.cluster.Map()
 	h.Archive, h.Number, h.Writer, h.Rows = a.ID, h.Number+1, a.follower.Reader, nil
 	h.NodeMemory, h.IDRetention, h.Map, h.Delivered = roomiestPartition(m), m.IDRetention, a.followed, taken.delivered
+	if taken.versions > h.Highest.Versions {
+		h.Highest = transfer.Source{Time: taken.label, Versions: taken.versions}
+	}
 	if time.Since(a.checkpointedAt) >= a.checkpointInterval() || h.Checkpoint < a.firstSound() {
 		h.Checkpoint, a.checkpointedAt = h.Number, time.Now()
 	}

@@ -80,6 +80,7 @@
 // The header is CBOR (tools/backup/segment.go). It names the last segment that has a cut, that cut's time, and the era and
 // version of the map whose history the archive follows. It has a row for each partition that changed, with its base, its last
 // position, and the size and checksum of its entries. A checkpoint is a segment with a row for every partition.
+// The header also has the highest key versions so far, which a restore of any instant passes.
 //
 // A segment is created only if it is absent, which fences a second archiver, and only after the bases that it names. To restore a
 // time, find its cut in the headers, read the rows from the checkpoint before it, and replay each partition from its base.

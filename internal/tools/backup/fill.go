@@ -81,7 +81,7 @@ func (r *restorer) fillAll(ctx context.Context, attempt uint64) error {
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(all[b].bytes(manifest), all[a].bytes(manifest)) })
 	return c.inParallel(ctx, order, func(ctx context.Context, jobs <-chan int) error {
 		d := dealer{
-			ctx: ctx, primaries: primaryClient{cluster: c}, partitions: partitions, inFlight: inFlight, room: room,
+			ctx: ctx, primaries: primaryClient{cluster: c}, partitions: partitions, inFlight: inFlight, room: room, highest: r.highest,
 			files: fileReader{location: c.location, manifest: manifest, meter: meter},
 		}
 		d.to = &d
@@ -105,6 +105,7 @@ type dealer struct {
 	// inFlight is shared by all dealers, and room is its size.
 	inFlight *semaphore.Weighted
 	room     int64
+	highest  transfer.Source
 
 	span    span
 	targets []target
@@ -132,7 +133,9 @@ func (d *dealer) fill(s span, attempt uint64) error {
 		if err := d.beginRound(t); err != nil {
 			return err
 		}
-		t.batch.Start(t.place)
+		if t.batch.Start(t.place); d.highest.Versions != 0 {
+			t.batch.Source(d.highest) // first, since keys go by the time of the last source
+		}
 	}
 	for file := s.firstFile; file < s.endFile; file++ {
 		d.file = clustermap.PartitionID(file)

@@ -84,6 +84,8 @@ type restorer struct {
 	// newestOf is set for a share of an archive's newest instant, which the others may not have seen as the newest.
 	newestOf *archive
 	shelves  [][]byte
+	// highest has versions that the old cluster reached after the instant, as by a recovery under wrong clocks.
+	highest transfer.Source
 }
 
 // Restore fills a cluster that has no keys, or whose restore was interrupted, from a backup or an archive.
@@ -111,6 +113,9 @@ func Restore(ctx context.Context, options Options) (*Restored, error) {
 		return nil, err
 	}
 	if r.homes, err = findHomes(found.largest, r.manifest, c.Map()); err != nil {
+		return nil, err
+	}
+	if r.highest, err = source.highestVersions(ctx); err != nil {
 		return nil, err
 	}
 	result := &Restored{Manifest: r.manifest, InPart: len(files) < len(r.manifest.Partitions)}

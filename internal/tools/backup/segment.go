@@ -13,6 +13,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/tap"
@@ -56,6 +57,8 @@ type header struct {
 	Map clustermap.Stamp
 	// Delivered is about the segment's own cut, and may be nil.
 	Delivered *deliveredPops
+	// Highest has the highest key versions that the cluster has had at any cut so far. It is zero if release 0.4 took them all.
+	Highest transfer.Source
 	// Rows are the partitions that the segment changes.
 	Rows []row
 }

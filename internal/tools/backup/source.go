@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 
 	"lanternfall.example/tallow/internal/data/snapshot"
+	"lanternfall.example/tallow/internal/exec/transfer"
 )
 
 // A source is a backup, or an archive's cut that stands for one.
@@ -59,6 +61,19 @@ func (o *Options) openInstant(ctx context.Context) (*source, error) {
 		return nil, err
 	}
 	return &source{a.manifestOf(h), a, h}, nil
+}
+
+// highestVersions returns those that the cluster has had by the end of an archive, whichever instant is restored. It is zero for a backup.
+func (s *source) highestVersions(ctx context.Context) (transfer.Source, error) {
+	if s.archive == nil {
+		return transfer.Source{}, nil
+	}
+	last, err := s.archive.lastNumber(ctx)
+	if err != nil {
+		return transfer.Source{}, err
+	}
+	newest, err := s.archive.lastSound(ctx, last)
+	return cmp.Or(newest, s.cut).Highest, err
 }
 
 // provide makes some files of a source, if it is an archive, and points the options at them. It returns what deletes them.
