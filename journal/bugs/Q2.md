@@ -29,7 +29,7 @@ The proofs say nothing of how many jobs are in the window. That is the rate of p
 
 **Still open** (`TestOpenBugSilentGatewayLosesItsJobIfItsPrimaryDiesAndABackupRestarts`). If the owner and the primary fail, and a backup restarts or is moved, the survivors may not know what the backups had heard, and run the whole stack.
 That is no limit. Backups could sync what they hear, at a second sync in each pop's wait, or keep it where a killed process would find it.
-Neither is built. By reasoning, the first would pass 16 pops of a key for each sync, where a commit now passes 64. The second does nothing for a power cut, and a stale copy of it would deliver a job twice, which no simulator would catch.
+Neither is built. The first [halves a key's rate](#syncing-what-the-backups-hear). The second does nothing for a power cut, and a stale copy of it would deliver a job twice, which no simulator would catch.
 
 **Cost.** See that page. The third fix adds a round trip to each pop through a gateway, and changes two messages that only feature level 5 sends. Its tester's frozen gateway and failing primary lost 23 of 96 jobs before, and none of 384 after. At a round trip of 20 ms, a hot key passed about 25% fewer pops.
 These are pops in 3 s from one list through the gateway, in three alternating runs on a busy machine. Every job was accounted for.
@@ -44,6 +44,25 @@ With it, a black-box checker lost 5 jobs in 115 mixed faults on three and five c
 
 **Tests.** `TestEachJobIsReceivedOrRemains`, `TestFrozenGatewayKeepsNoJob`, `TestJobRemainsIfItsOwnerIsKilledBeforeTheCommit`, `TestJobRemainsIfItsGatewayIsSilentAndItsPrimaryDies`, `replica/offers_test.go`.
 The simulator sends no provisional takes, so it says nothing of these fixes.
+
+## Syncing what the backups hear
+
+A trial build had each backup write a record to its log, and sync it, before it answered a release. The record was empty, so this shows only the cost.
+These are `LPOP`s in 3 s from one list through a gateway, with a delay in every sync. The two builds ran alternately on a crowded machine, which disturbed the second row most.
+
+| delay | workers | in memory | synced |
+| --- | --- | --- | --- |
+| 10 ms | 1 | 100, 105, 137 | 66, 73, 72 |
+| 10 ms | 150 | 1,820, 1,838, 4,262 | 726, 1,834, 1,722 |
+| 100 ms | 1 | 22, 22, 24 | 11, 13, 13 |
+| 100 ms | 150 | 543, 526, 593 | 288, 320, 313 |
+
+**It was not finished.** No pop was refused, but the last row's wait of 1.4 to 1.6 s is about that at which they time out, which was [M24](M24.md). And it would cut the loss to 16 jobs of a key, not to none.
+If every replica crashes, the survivors know only what was synced. So any design that lets a key's replies out *n* to a sync leaves *n* in doubt, and only the pops of a gateway that was already silent can all be saved.
+
+The rest of the work was judged by reading. The record must outlast trimming, or an idle partition forgets it. It must count for nothing in a folder that has gone back, since a stale one delivers a job twice. And it does nothing for a move, whose new replica has heard nothing.
+
+With three copies, a restart alone does not bring this loss about while the primary is away: the partition then waits for that node (R6). It takes a restart of all three, or one just after the backup has answered the failover.
 
 ## A node whose copy is replaced
 
