@@ -1,6 +1,6 @@
 # The last check against the promises
 
-The check was made twice, each time apart from the work that it checks. The list below was made from the promises and the manual, before reading the source.
+The check was made three times, each time apart from the work that it checks. The list below was made from the promises and the manual, before reading the source.
 Unless it says otherwise, a run was on loopback, on one busy shared machine. So the runs say much about right answers and nothing about speed.
 
 ## The promises, and what checks each
@@ -34,6 +34,42 @@ Both use few kinds of command. So the second check added *twins*: large values t
 | A long command sets off no failover | `node.TestHugeCommandsSetOffNoFailover` | **two gaps in the first check; fixed** |
 
 To see that the witnesses can fail, every disk was rolled back under them once. Sixteen of the nineteen objected. The writer and `SCAN` had nothing to lose, and one pipeline was not caught in flight.
+
+## The third check
+
+Edges, copies, bundles, open shares, feeds and the standby had each been checked alone. This check put them in **one record**, at 0af30b6d, d2878182 and 0aeefe33. Its harness shares no code with the project, and is not in the repository.
+
+A source and a standby each had three or five copies, three more nodes than that, and two gateways, with every process in its own network namespace.
+About 60 connections sent updates, ranks, matches, pushes and pops to gateways, edges and backups, with request IDs and without. Some hung up after 150 ms and retried elsewhere.
+Each run ended in a disaster: the regions were cut apart under load, the standby was promoted, the writes were resent, and the old source followed and took over again.
+
+The feed names an order of all writes, so no search is needed. A model replays it, and must give every client's reply and the cluster's final state. Each read must then fit a place in that order.
+
+| promise | how it was checked |
+| --- | --- |
+| An acknowledged write survives, and one with an ID runs once | It is in the feed once, and every retry got the model's reply |
+| A refusal has changed nothing, and holds back what is behind it | No record, and no place before its first attempt that was not refused. The second part only in pipelines of up to 12 |
+| Scores, ranks and pages are linearizable at copies, backups and deposed nodes, and keep a pipeline's order | Each read's place follows all that had ended before it, and its pipeline's earlier commands |
+| A match is whole and strictly serializable | A wallet equals the low bits of its player's score, in replies, reading blocks and lone `GET`s |
+| No job comes twice, and none is lost unless its connection is | The lists are replayed too. One job was lost, in a run where five plain pops lost their connections |
+| An update's own error costs its neighbours nothing | `IDREUSED`, `IDEXPIRED` and `ERR` among the updates, in the later runs |
+| A feed has each change once, in order, and shows a gap where history forks | The replay. A reader that ran throughout got the same records |
+| A switch loses nothing. A promotion keeps one instant, and the IDs | The standby's history is a beginning of the source's, with all that was acknowledged before the instant. After the resend, boards and wallets are equal but for lost plain writes |
+| A replaced source stops serving, and its copies forget its lost writes | Reads at each of its nodes and gateways |
+| A board serves again after an overload | 226 more connections for 10 s, with pipelines of up to 300, an edge that is stopped nine tenths of the time, and the primary half |
+
+**All 13 runs held**, eight with three copies and five with five. They had 5.4 million operations in 7.4 million attempts, of which 4.0 million were refused for overload. The feeds had 1.1 million records, and 109,530 writes were resent.
+The 289 faults were 64 kills, 41 moves, 39 pauses, 39 cuts, 26 wiped disks, 23 switches, 15 outages of a partition or cluster, 11 replacements of the board, 8 overloads, 8 restarts, 8 changes of edges and 7 cuts between the regions.
+Five earlier runs are not counted. Four found nothing before the harness crashed in its self-test, and one objected to a `reset` gap after a promotion, which the manual allows.
+
+Each run planted seven faults in its own record, such as a stale read, half a match and a doubled resend, and all 91 were caught. So was a build in which a mark's reads see later changes.
+
+**Recovery from an overload was slow.** Every gateway and edge answered promptly again after 12 to 27 s, once the flood's retries had drained. The load average was 50 to 900, and one side run took 50 s.
+On four less crowded cores it took 12 to 13 s, during which an edge served about 2,000 requests a second and refused 20,000. Perhaps a few deep pipelines fill its room, and then take a round trip for each change between reads and writes. That is not proved, and the crowding has not been ruled out.
+
+Apart from that, one connection sent about 20,000 pipelined commands to a gateway's copy and to Valkey, with 27 kinds of change, such as replacing the board. All replies were equal.
+
+Not checked: the Go client and the adapters, power cuts, old disks, TLS, expiry, feeds that overflow or are trimmed, consumer groups, and more than one board.
 
 ## The second check
 
