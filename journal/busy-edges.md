@@ -22,7 +22,7 @@ Applying takes 1.6 to 1.8 µs a change, or a tenth of what the edge and its tunn
 
 | change | rule |
 | --- | --- |
-| Spare acknowledgements | A read leaves the last byte in the socket, so the next reply carries the acknowledgement. It costs a second system call, and begins when a client sends while it is owed a reply from a copy |
+| Spare acknowledgements | A read leaves the last byte in the socket, so the next reply carries the acknowledgement. It costs a second system call, and lasts while the connection has a call at a copy |
 | Hold replies | A reply that has taken over 8 ms waits up to half of the excess, and 25 ms at most, if the connection's next call was sent within that time |
 | Nap | While replies take that long, a node without a spare core looks at its sockets once a millisecond, unless its own threads wake it |
 
@@ -43,8 +43,9 @@ At 12,500 a second the edge was not full. All three took it from 1.51 cores to 1
 In these trials the naps were always on.
 
 **What failed.** Holds alone save less than they seem to, since each reply that is spared draws an acknowledgement in its place. The first naps gave up their processor, and the runtime's monitor thread then woke so often that the edge used more CPU than before.
+At first the byte was left for the rest of the connection's life, and the table has that. We then ran the server's tests with it on for every socket, and a long pipeline hung: one byte kept a buffer of 96 KB, and so the window shut. It is now left only behind short input, and taken once no call is at a copy.
 
-**What it costs.** A nap also delays the node's other partitions, by up to a millisecond for each message. So a node whose core is a quarter busy takes none. An edge that is killed now resets those connections, where it used to close them.
+**What it costs.** A nap also delays the node's other partitions, by up to a millisecond for each message. So a node whose core is a quarter busy takes none. An edge that is killed may now reset a connection that it would have closed.
 
 ## Past the limit
 

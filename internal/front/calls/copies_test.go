@@ -40,7 +40,8 @@ type testConn struct {
 	line     Line
 	underWay []*Call
 	// packets has what each write has sent.
-	packets []string
+	packets    []string
+	sparesAcks bool
 }
 
 func (l *testLoop) connect() *testConn {
@@ -57,6 +58,9 @@ func (c *testConn) Send(data []byte) (int, error) {
 
 func (*testConn) Backlog() pipeline.Backlog { return pipeline.Backlog{IsEmpty: true} }
 
+func (c *testConn) SpareAcks(spares bool) { c.sparesAcks = spares }
+
+func (*testConn) Read() bool     { return false }
 func (*testConn) Drained() bool  { return true }
 func (*testConn) HeldBytes() int { return 0 }
 func (*testConn) NoteOutput()    {}

@@ -83,6 +83,7 @@ type Line struct {
 	closed         bool // its socket is
 	hasWritten     bool
 	isHolding      bool // it is listed in its worker's holding
+	sparesAcks     bool
 	hold           hold
 	// waiting ends when the connection is given up, and untilHangUp when its client leaves.
 	waiting, untilHangUp lazyContext
@@ -182,7 +183,6 @@ func (ln *Line) NoteInput(midRequest bool) {
 	if w.loop != nil {
 		earliest = ln.place.UnreadSince(w.lookedAt)
 	}
-	ln.spareAcks()
 	ln.place.NoteInput()
 	ln.pipe.Arrive(w.now, earliest, midRequest)
 	ln.Touch()
@@ -205,6 +205,7 @@ func (ln *Line) MaySend(heldBack bool) bool {
 // EndAdvance ends each advance. IsOver says that the connection will have no more calls.
 func (ln *Line) EndAdvance(heldBack, isOver bool) {
 	ln.place.EndVisit()
+	ln.spareAcks()
 	ln.watchDeadlines()
 	if ln.owed != owesNothing && !ln.closed && ln.calls == 0 && !ln.IsCongested() {
 		ln.owed = owesNothing

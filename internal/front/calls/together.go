@@ -20,10 +20,13 @@ const (
 // A hold keeps a line's replies until the next is there too. The zero hold has not begun.
 type hold struct{ length, until time.Duration }
 
-// spareAcks is for input that comes while a reply from a copy is owed.
+// spareAcks has the socket do so while a call is at a copy. That returns whatever the client does.
 func (ln *Line) spareAcks() {
-	if socket, canPoll := ln.socket.(transport.Pollable); canPoll && ln.atCopies > 0 {
-		socket.SpareAcks()
+	if spares := ln.atCopies > 0; spares != ln.sparesAcks && !ln.closed {
+		ln.sparesAcks = spares
+		if socket, canPoll := ln.socket.(transport.Pollable); canPoll {
+			socket.SpareAcks(spares)
+		}
 	}
 }
 

@@ -55,3 +55,19 @@ func TestOnlySlowRepliesOfACopyShareAPacket(t *testing.T) {
 		}
 	}
 }
+
+// A socket that spares them may not get its client's next request, so that must end without one.
+func TestAcksAreSparedOnlyWhileACallIsAtACopy(t *testing.T) {
+	for _, way := range []pipeline.Way{toCopy, toPartition} {
+		l := newTestLoop()
+		c := l.connect()
+		c.read(way)
+		if l.Turn(); c.sparesAcks != (way == toCopy) {
+			t.Errorf("with a call on way %d, they are spared: %v", way, c.sparesAcks)
+		}
+		c.answer()
+		if l.Turn(); c.sparesAcks {
+			t.Error("they are spared with nothing under way")
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -31,7 +32,7 @@ func sparingSocket(t *testing.T) (*loopSocket, *net.TCPConn) {
 	s.fd, err = wait.TakeDescriptor(accepted, 0)
 	must(t, err)
 	t.Cleanup(func() { _, _ = peer.Close(), unix.Close(int(s.fd)) })
-	s.SpareAcks()
+	s.SpareAcks(true)
 	return s, peer.(*net.TCPConn)
 }
 
@@ -44,13 +45,13 @@ func (s *loopSocket) isReadable(withinMillis int) bool {
 	}
 }
 
-// next waits for input, and reads it into a buffer of 8 bytes.
+// next waits for input, and reads it.
 func (s *loopSocket) next(t *testing.T) (string, error) {
 	t.Helper()
 	if !s.isReadable(60_000) {
 		t.Fatal("the poller reports nothing")
 	}
-	input, _, err := s.receive(make([]byte, 8))
+	input, _, err := s.receive(make([]byte, readSize))
 	return string(input), err
 }
 
@@ -81,10 +82,30 @@ func TestASocketThatSparesAcksIsNeverEmptiedAndGivesEachByteOnce(t *testing.T) {
 			if !findsNothing {
 				continue
 			}
-			if input, _, err := s.receive(make([]byte, 8)); len(input) > 0 || !errors.Is(err, unix.EAGAIN) {
+			if input, _, err := s.receive(make([]byte, readSize)); len(input) > 0 || !errors.Is(err, unix.EAGAIN) {
 				t.Fatalf("a read without input gave %q, %v", input, err)
 			}
 		}
+	}
+}
+
+func TestNoByteIsLeftOnceNoReplyIsDueOrBehindLongInput(t *testing.T) {
+	for _, next := range []string{"", strings.Repeat("x", longestSpared)} {
+		s, peer := sparingSocket(t)
+		_, err := io.WriteString(peer, "PING")
+		must(t, err)
+		if s.expect(t, "PING"); next == "" {
+			s.SpareAcks(false)
+		}
+		_, err = io.WriteString(peer, next) // loopback carries it in one packet
+		must(t, err)
+		s.expect(t, next)
+		if inKernel, _ := unix.IoctlGetInt(int(s.fd), countUnread); inKernel != 0 {
+			t.Errorf("after %d more bytes the kernel keeps %d", len(next), inKernel)
+		}
+		_, err = io.WriteString(peer, "!")
+		must(t, err)
+		s.expect(t, "!")
 	}
 }
 

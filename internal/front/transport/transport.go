@@ -61,8 +61,9 @@ type Socket interface {
 type Pollable interface {
 	// Read gives the Client what one read brings, and reports whether there may be more.
 	Read() (more bool)
-	// SpareAcks says that the peer sends while it is owed replies, which can carry the acknowledgements. Each read then takes two system calls.
-	SpareAcks()
+	// SpareAcks says whether a reply is due, which can carry the acknowledgements. Each read then takes two system calls.
+	// It may hold back input, so the Client must end it without waiting for any.
+	SpareAcks(spares bool)
 }
 
 // A Client is told what happens to its Socket.
