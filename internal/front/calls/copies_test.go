@@ -40,8 +40,8 @@ type testConn struct {
 	line     Line
 	underWay []*Call
 	// packets has what each write has sent.
-	packets    []string
-	sparesAcks bool
+	packets            []string
+	sparesAcks, isFull bool
 }
 
 func (l *testLoop) connect() *testConn {
@@ -60,10 +60,10 @@ func (*testConn) Backlog() pipeline.Backlog { return pipeline.Backlog{IsEmpty: t
 
 func (c *testConn) SpareAcks(spares bool) { c.sparesAcks = spares }
 
-func (*testConn) Read() bool     { return false }
-func (*testConn) Drained() bool  { return true }
-func (*testConn) HeldBytes() int { return 0 }
-func (*testConn) NoteOutput()    {}
+func (*testConn) Read() bool      { return false }
+func (c *testConn) Drained() bool { return !c.isFull }
+func (*testConn) HeldBytes() int  { return 0 }
+func (*testConn) NoteOutput()     {}
 
 func (c *testConn) Advance() {
 	if c.line.MaySend(false) {

@@ -20,9 +20,13 @@ const (
 // A hold keeps a line's replies until the next is there too. The zero hold has not begun.
 type hold struct{ length, until time.Duration }
 
-// spareAcks has the socket do so while a call is at a copy. That returns whatever the client does.
+// spareAcks has the socket do so while a call is at a copy. That returns without more input, unless it waits behind a long reply
+// which the client will read only once it has written everything.
 func (ln *Line) spareAcks() {
-	if spares := ln.atCopies > 0; spares != ln.sparesAcks && !ln.closed {
+	if ln.closed {
+		return
+	}
+	if spares := ln.atCopies > 0 && !ln.IsCongested(); spares != ln.sparesAcks {
 		ln.sparesAcks = spares
 		if socket, canPoll := ln.socket.(transport.Pollable); canPoll {
 			socket.SpareAcks(spares)

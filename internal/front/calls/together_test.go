@@ -65,6 +65,12 @@ func TestAcksAreSparedOnlyWhileACallIsAtACopy(t *testing.T) {
 		if l.Turn(); c.sparesAcks != (way == toCopy) {
 			t.Errorf("with a call on way %d, they are spared: %v", way, c.sparesAcks)
 		}
+		c.isFull = true
+		if c.Advance(); c.sparesAcks {
+			t.Error("they are spared while the client does not read")
+		}
+		c.isFull = false
+		c.Advance()
 		c.answer()
 		if l.Turn(); c.sparesAcks {
 			t.Error("they are spared with nothing under way")
