@@ -96,7 +96,7 @@ It now writes further rounds while it waits, and demands the same share of all t
 
 ## A host that stalls
 
-A host can withhold its CPU or disk for a second or more. To find the tests that then fail, each package's processes were all stopped for 1 to 2 s, about every 6 s. Of eight such failures, six were a plain write or message that met its timeout of 1.5 s, in a test of something else.
+A host can withhold its CPU or disk for a second or more. To find the tests that then fail, the processes of a dozen packages' tests were all stopped for 1 to 2 s, about every 6 s. Of eight such failures, six were a plain write or message that met its timeout of 1.5 s, in a test of something else.
 
 | option | verdict |
 | --- | --- |
@@ -113,7 +113,12 @@ A host can withhold its CPU or disk for a second or more. To find the tests that
 | Faults, moves and upgrades | Every rig in `faults` and `movetest`, `TestUsersBehaveAsARegisterUnderFaults`, both rolling upgrades, and whatever runs an older release |
 | Stops, abandoned writes and impatient clients | `withEitherTimeout`, `TestStopAnswersNoBlockingCommandBeforeItHasLooked`, `abandonWrites`, `TestImpatientServersLeaveAnExactLedger` |
 
-Users' clusters from `tallowtest` keep the defaults too. Three tests changed by themselves:
+Users' clusters from `tallowtest` keep the defaults too.
+
+A stall of only some processes brings a failover, and a test that talks to the old primary then gets `MOVED`. Two tests of queues failed so. The 33 tests that name `SteadyPrimaries` pause no node, and now let one be silent for 4 s.
+That can't be the default, since a test that pauses a primary needs its failover within a request's time. They lose only the demand that no failover happen by chance, which `TestHugeCommandsSetOffNoFailover` still makes.
+
+Three tests changed by themselves:
 
 | test | change |
 | --- | --- |

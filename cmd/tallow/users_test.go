@@ -83,8 +83,9 @@ func (v visitor) await(line, want string) {
 
 type usersCluster struct{ *testcluster.Cluster }
 
-func startWithUsers(t *testing.T) usersCluster {
-	return usersCluster{testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{"TALLOW_PASSWORD=" + testPassword, "TALLOW_CLUSTER_SECRET=" + testSecret}})}
+func startWithUsers(t *testing.T, env ...string) usersCluster {
+	env = append(env, "TALLOW_PASSWORD="+testPassword, "TALLOW_CLUSTER_SECRET="+testSecret)
+	return usersCluster{testcluster.Start(t, testcluster.Options{Gateway: true, Env: env})}
 }
 
 func (c usersCluster) setUser(t *testing.T, rules string) {
@@ -102,7 +103,7 @@ func (c usersCluster) dialAs(t *testing.T, user string) *client.Client {
 }
 
 func TestUsers(t *testing.T) {
-	c := startWithUsers(t)
+	c := startWithUsers(t, testcluster.SteadyPrimaries)
 	t.Run("changes", c.checkChangesHoldEverywhere)
 	for name, check := range map[string]func(*testing.T, *testcluster.Process){
 		"commands": c.checkCommandsOfUsers, "scripts": c.checkScriptsOfUsers, "open connections": c.checkOpenConnections,

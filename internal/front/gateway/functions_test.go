@@ -83,7 +83,7 @@ func TestFunctionsMatchValkey(t *testing.T) {
 
 func TestNoLaterCallRunsAReplacedLibrary(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Env: []string{testcluster.SteadyPrimaries}})
 	gateway := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})
 	u, node, deployer := connect(t, gateway), connect(t, cluster.Primary("k").Addr), connect(t, cluster.Nodes[0].Addr)
 	for version := 1; version <= 20; version++ {
@@ -104,7 +104,7 @@ func TestNoLaterCallRunsAReplacedLibrary(t *testing.T) {
 
 func TestRetryOfAFunctionOutlastsItsLibrary(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Env: []string{testcluster.SteadyPrimaries}})
 	u, node := connect(t, start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})), connect(t, cluster.Primary("k").Addr)
 	retry := func() {
 		t.Helper()
@@ -191,7 +191,7 @@ func TestLibrariesOutlastRestartsAndConcurrentLoads(t *testing.T) {
 
 func TestFunctionsFollowTheirCallersPermissions(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Env: []string{testcluster.SteadyPrimaries}})
 	gateway := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})
 	admin := connect(t, gateway)
 	admin.deploy(1)
@@ -212,7 +212,7 @@ func TestFunctionsFollowTheirCallersPermissions(t *testing.T) {
 
 func TestEmptyPayloadRestoresNothing(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Env: []string{testcluster.SteadyPrimaries}})
 	u := connect(t, cluster.Primary("k").Addr)
 	dumpOfNone := u.last("FUNCTION DUMP").Text()
 	u.deploy(1)

@@ -154,7 +154,7 @@ func sendAndLeave(t *testing.T, address string, commands ...string) (replies str
 }
 
 func TestHangUpBehindACommandThatNeedNotWait(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Env: []string{testcluster.SteadyPrimaries}})
 	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})
 	u := connect(t, address)
 	u.script("XGROUP CREATE s g 0 MKSTREAM => +OK")
@@ -173,7 +173,7 @@ func TestHangUpBehindACommandThatNeedNotWait(t *testing.T) {
 }
 
 func TestLargePopReachesItsClientAtSmallBudgets(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Env: []string{"TALLOW_MEMORY=192MiB"}})
+	cluster := testcluster.Start(t, testcluster.Options{Env: []string{testcluster.SteadyPrimaries, "TALLOW_MEMORY=192MiB"}})
 	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{BufferBytes: 2 << 20}})
 	const elements = 100 // 25 MiB, which is more than a node's buffers too
 	gateway, push := connect(t, address), "RPUSH q "+strings.Repeat("x", 256<<10)+" => :..."

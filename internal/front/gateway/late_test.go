@@ -160,7 +160,7 @@ func TestFlushThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) {
 // The same for the decision of a block across slots. Other blocks of the gateway keep the sweeps from giving it up first.
 func TestDecisionThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Env: []string{testcluster.SteadyPrimaries}})
 	for name, command := range map[string]string{"trade": "SADD", "match": "ZADD", "stays": "ZADD", "rider": "SADD", "doubt": "SADD"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

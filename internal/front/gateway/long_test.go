@@ -139,7 +139,7 @@ func TestLongPopGoesOnAtANodeThatHoldsThePopsBehindIt(t *testing.T) {
 func TestPipelineOfLongPopsDoesNotWaitForItself(t *testing.T) {
 	t.Parallel()
 	const lists, count = 4, 60
-	cluster := testcluster.Start(t, testcluster.Options{Env: []string{"TALLOW_MEMORY=256MiB"}})
+	cluster := testcluster.Start(t, testcluster.Options{Env: []string{testcluster.SteadyPrimaries, "TALLOW_MEMORY=256MiB"}})
 	gateway, node := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}}), cluster.Primary("jobs0")
 	var keys []string
 	for i := 0; len(keys) < lists && i < 100; i++ {

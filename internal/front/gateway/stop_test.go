@@ -58,7 +58,7 @@ func TestStopWaitsForTheReaderOfAPop(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const count = 60
-			cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+			cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{testcluster.SteadyPrimaries}})
 			pusher := connect(t, cluster.Gateway.Addr)
 			pusher.pushLong("jobs", count)
 			process := server(cluster)
@@ -144,7 +144,7 @@ func TestStopOutlastsTheWritesOfAClientThatIsStillReading(t *testing.T) {
 func TestStopOfANodeWaitsForARangeThatTheGatewayIsFetching(t *testing.T) {
 	t.Parallel()
 	const count = 120 // more than the sockets' buffers hold
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{testcluster.SteadyPrimaries}})
 	u := connect(t, cluster.Gateway.Addr)
 	u.pushLong("log", count)
 	u.send("LRANGE log 0 -1")
@@ -160,7 +160,7 @@ func TestStopOfANodeWaitsForARangeThatTheGatewayIsFetching(t *testing.T) {
 func TestStopOfANodeWaitsForWhatABlockHasTaken(t *testing.T) {
 	t.Parallel()
 	const count = 60
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{testcluster.SteadyPrimaries}})
 	u := connect(t, cluster.Gateway.Addr)
 	u.pushLong("jobs", count)
 	u.script("MULTI => +OK", "PING => +QUEUED", fmt.Sprint("LPOP jobs ", count, " => +QUEUED"))

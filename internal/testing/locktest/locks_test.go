@@ -53,7 +53,7 @@ func TestNodesSettleWhatADeadCoordinatorLeaves(t *testing.T) {
 }
 
 func TestPipelineKeepsItsOrderAroundAKeyThatItDoesNotName(t *testing.T) {
-	r := startRig(t, testcluster.Options{})
+	r := startRig(t, testcluster.Options{Env: []string{testcluster.SteadyPrimaries}})
 	r.do("RPUSH", "{p}names", "gold")
 	pool, ctx := r.pools[r.Primary("{p}")], t.Context()
 	byPattern := &redis.Sort{By: "nosort", Get: []string{"{p}*"}}
@@ -125,7 +125,7 @@ func TestScanShowsACommittedBlock(t *testing.T) {
 }
 
 func TestMisusedStepsAreRefused(t *testing.T) {
-	r := startRig(t, testcluster.Options{Gateway: true})
+	r := startRig(t, testcluster.Options{Gateway: true, Env: []string{testcluster.SteadyPrimaries}})
 	node := r.pools[r.Primary("wallet")]
 	gateway := redis.NewClient(&redis.Options{Addr: r.Gateway.Addr})
 	defer gateway.Close()

@@ -65,7 +65,7 @@ func clientsTranscript(t *testing.T, server *testcluster.Process) (lines []strin
 }
 
 func TestClientsAreListedAndKilledAsInValkey(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Env: []string{testcluster.SteadyPrimaries}})
 	valkey := cluster.NewProcess("valkey")
 	host, port, _ := strings.Cut(valkey.Addr, ":")
 	valkey.Binary, valkey.Args = testcluster.Program(t, "valkey-server"), []string{"--bind", host, "--port", port, "--dir", t.TempDir()}

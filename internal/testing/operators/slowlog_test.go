@@ -83,7 +83,7 @@ func flat(value resp.Value) string {
 
 func TestSlowLogAndTopNameTheSortThatHeldABoard(t *testing.T) {
 	const members, updates = 100_000, 3000
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 4, Env: []string{"TALLOW_SLOWLOG_LOG_SLOWER_THAN=2000", "TALLOW_SLOWLOG_MAX_LEN=1000"}})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 4, Env: []string{testcluster.SteadyPrimaries, "TALLOW_SLOWLOG_LOG_SLOWER_THAN=2000", "TALLOW_SLOWLOG_MAX_LEN=1000"}})
 	gateway := cluster.AddGateway()
 	operator := connect(t, gateway, "ACL SETUSER analyst on >hunter2 ~board +@read +@connection")
 	for first := 0; first < members; first += 2000 {
@@ -123,7 +123,7 @@ func TestSlowLogAndTopNameTheSortThatHeldABoard(t *testing.T) {
 }
 
 func TestSlowLogFollowsItsSettingsAndEachClientOfAGateway(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 4})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 4, Env: []string{testcluster.SteadyPrimaries}})
 	gateway := cluster.AddGateway()
 	operator := connect(t, gateway)
 	everywhere := func(line, question, want string) {

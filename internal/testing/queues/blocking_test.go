@@ -17,7 +17,7 @@ import (
 )
 
 func TestBlockingPops(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := startCluster(t, testcluster.SteadyPrimaries)
 	check := func(name string, test func(t *testing.T, open func() *plain)) { atEachDoor(t, cluster, name, test) }
 
 	check("waiters are served in order, before a later pop", func(t *testing.T, open func() *plain) {

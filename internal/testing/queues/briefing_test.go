@@ -5,12 +5,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
 const counting = "EVAL return{redis.call('incr',KEYS[1]),redis.call('publish',ARGV[1],'m')} "
 
 func TestScriptsKnowOfSubscribers(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := startCluster(t, testcluster.SteadyPrimaries)
 	connect(t, cluster.Gateway).send("SUBSCRIBE news", "PSUBSCRIBE new*", "PSUBSCRIBE job:*").expect("*", "*", "*")
 	connect(t, cluster.Primary("q")).send("SUBSCRIBE news", "SSUBSCRIBE q").expect("*", "*")
 	atEachDoor(t, cluster, "each question", func(_ *testing.T, open func() *plain) {

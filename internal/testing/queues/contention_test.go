@@ -5,6 +5,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+
+	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
 func TestContendedPopsAcrossSlots(t *testing.T) {
@@ -61,7 +63,7 @@ func TestContendedPopsAcrossSlots(t *testing.T) {
 }
 
 func TestAMessageThatManyPatternsMatchReachesThemAll(t *testing.T) {
-	atEachDoor(t, startCluster(t), "subscribed", func(t *testing.T, open func() *plain) {
+	atEachDoor(t, startCluster(t, testcluster.SteadyPrimaries), "subscribed", func(t *testing.T, open func() *plain) {
 		subscribers := make([]*plain, 100)
 		for i := range subscribers {
 			subscribers[i] = open().send(fmt.Sprintf("PSUBSCRIBE [n%d]ews", i)).expect("*")

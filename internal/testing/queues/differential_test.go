@@ -215,7 +215,7 @@ func (s *scene) atTallow(t *testing.T, door, primary *testcluster.Process, isSer
 }
 
 func TestBlockedClientsAreServedAsByValkey(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := startCluster(t, testcluster.SteadyPrimaries)
 	socket, primary := testcluster.Valkey(t), cluster.Primary("q")
 	seeds := []uint64{144, 953, 1107} // each has found a mistake
 	for seed := *firstScene; seed < *firstScene+*sceneCount; seed++ {

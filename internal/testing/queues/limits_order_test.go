@@ -18,7 +18,7 @@ import (
 func TestNothingRunsBehindAScriptThatALimitStops(t *testing.T) {
 	t.Parallel()
 	const pushes = "return redis.call('LPUSH', KEYS[1], 1)"
-	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{testcluster.SteadyPrimaries}})
 	for _, server := range []*testcluster.Process{cluster.Gateway, nil} {
 		testcluster.Eventually(t, func() error { // a crowded machine may refuse the script for another reason
 			c := redis.NewClient(&redis.Options{Addr: cmp.Or(server, cluster.Primary("{q}")).Addr, MaxRetries: -1, ReadTimeout: testcluster.Patience})
@@ -46,7 +46,7 @@ func TestNothingRunsBehindAScriptThatALimitStops(t *testing.T) {
 func TestScriptsThatAreRefusedLeaveOtherClientsWritesAlone(t *testing.T) {
 	t.Parallel()
 	const writers, refusals = 8, 100
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Env: []string{testcluster.SteadyPrimaries}})
 	c := redis.NewClient(&redis.Options{Addr: cluster.Primary("{q}").Addr, MaxRetries: -1, ReadTimeout: testcluster.Patience, PoolSize: writers + 1})
 	defer c.Close()
 	var ended atomic.Bool
@@ -79,7 +79,7 @@ func TestScriptsThatAreRefusedLeaveOtherClientsWritesAlone(t *testing.T) {
 // Libraries send EVALSHA first, and EVAL once that has failed.
 func TestUnknownScriptHoldsNothingBack(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Env: []string{testcluster.SteadyPrimaries}})
 	c := connect(t, cluster.Primary("{q}"))
 	c.send("INCR {q}").expect(":1")
 	c.send("EVALSHA "+strings.Repeat("0", 40)+" 1 {q}", "INCR {q}").expect("-"+string(command.ErrNoScript), ":2")

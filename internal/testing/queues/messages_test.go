@@ -36,7 +36,7 @@ func (p *plain) run(commands []string, want string) {
 }
 
 func TestMessagesOfBlocksAndScripts(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := startCluster(t, testcluster.SteadyPrimaries)
 	atEachDoor(t, cluster, "a connection's keep their order", func(t *testing.T, open func() *plain) {
 		const publish, script = "PUBLISH order #", "EVAL redis.call('publish','order','#')"
 		forms := [][]string{{publish}, multi("INCR q", publish), {script + " 1 q"}}

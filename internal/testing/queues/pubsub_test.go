@@ -26,7 +26,7 @@ func (p *plain) eventually(command, want string) {
 }
 
 func TestPubSub(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := startCluster(t, testcluster.SteadyPrimaries)
 	check := func(name string, test func(t *testing.T, open func() *plain)) {
 		atEachDoor(t, cluster, name, func(t *testing.T, open func() *plain) {
 			open().eventually("PUBSUB CHANNELS", "*[]")

@@ -5,11 +5,12 @@ import (
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
 // TALLOW AGAIN is how a gateway or the Go client says that it has had no reply to the next command.
 func TestResentScriptsAndStoredRefusals(t *testing.T) {
-	primary := startCluster(t).Primary("k")
+	primary := startCluster(t, testcluster.SteadyPrimaries).Primary("k")
 
 	t.Run("OOM holds back the pipeline again", func(t *testing.T) {
 		refused, behind := once("EVAL return(('x'):rep(2^30)) 1 k"), once("EVAL return(redis.call('incr','k')) 1 k")
@@ -43,7 +44,7 @@ func TestResentScriptsAndStoredRefusals(t *testing.T) {
 
 // The resends of two writes are sent as the Go client sends them. The first is refused, and the client never hears of it.
 func TestLateFirstAttemptKeepsItsOrder(t *testing.T) {
-	primary := startCluster(t).Primary("jobs")
+	primary := startCluster(t, testcluster.SteadyPrimaries).Primary("jobs")
 	first := once("EVAL ('x'):rep(redis.call('exists','{jobs}full')*2^30)return(redis.call('rpush','jobs','first')) 1 jobs")
 	second := once("RPUSH jobs second")
 	witness := connect(t, primary).send("SET {jobs}full 1").expect("+OK")

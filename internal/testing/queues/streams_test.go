@@ -20,7 +20,7 @@ func delivered(key, id string) string { return "*[" + inStream(key, id) + "]" }
 func inStream(key, id string) string { return fmt.Sprintf(`*[%q *[*[%q *["f" "v"]]]]`, key, id) }
 
 func TestBlockingReadsOfStreams(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := startCluster(t, testcluster.SteadyPrimaries)
 	check := func(name string, test func(t *testing.T, open func() *plain)) { atEachDoor(t, cluster, name, test) }
 
 	check("an entry goes to every reader, and to the senior member of each group", func(t *testing.T, open func() *plain) {

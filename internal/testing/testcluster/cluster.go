@@ -40,6 +40,10 @@ type Options struct {
 	DefaultTimeouts bool
 }
 
+// SteadyPrimaries, in [Options.Env], keeps a node that the host stalls for a moment from being replaced. It is for
+// a test that talks to a primary directly, and pauses no node. One that is killed is replaced as quickly as ever.
+const SteadyPrimaries = "TALLOW_SILENCE=4s"
+
 // Cluster is a set of processes. Node i is called n<i+1> and is its own machine.
 type Cluster struct {
 	Controllers, Nodes []*Process

@@ -29,7 +29,7 @@ func popAsGateway(t *testing.T, cluster *testcluster.Cluster, want, word, key st
 
 func TestPopUnderWayAtACutCountsOnlyIfItIsConfirmed(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Env: []string{testcluster.SteadyPrimaries}})
 	c := sample.Connect(t, cluster)
 	sample.Do(t, c, "RPUSH", "jobs:delivered", "first", "second")
 	sample.Do(t, c, "RPUSH", "jobs:withdrawn", "first", "second")
@@ -56,7 +56,7 @@ func TestPopUnderWayAtACutCountsOnlyIfItIsConfirmed(t *testing.T) {
 
 func TestArchiveThatEndsBeforeAVerdictHasTheAcknowledgedWrite(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Env: []string{testcluster.SteadyPrimaries}})
 	c := sample.Connect(t, cluster)
 	sample.Do(t, c, "SET", "round", "1")
 	archiver, archive := startArchive(t, cluster)
@@ -72,7 +72,7 @@ func TestArchiveThatEndsBeforeAVerdictHasTheAcknowledgedWrite(t *testing.T) {
 // The primary withdraws that pop only after seconds, and the archive ends at its first instant.
 func TestArchiveThatEndsBeforeASilentGatewaysPopIsWithdrawnHasTheJob(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Env: []string{testcluster.SteadyPrimaries}})
 	c := sample.Connect(t, cluster)
 	sample.Do(t, c, "RPUSH", "jobs:delivered", "first", "second")
 	sample.Do(t, c, "RPUSH", "jobs:withdrawn", "first", "second")
@@ -91,7 +91,7 @@ func TestArchiveThatEndsBeforeASilentGatewaysPopIsWithdrawnHasTheJob(t *testing.
 // The gateway has the reply, and stalls. The nodes have seen the same as if it had delivered the job.
 func TestLimitArchiveThatEndsBeforeAWithdrawalLacksTheJob(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Env: []string{testcluster.SteadyPrimaries}})
 	c := sample.Connect(t, cluster)
 	sample.Do(t, c, "RPUSH", "jobs", "first", "second")
 	archiver, archive := startArchive(t, cluster)
