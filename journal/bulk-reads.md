@@ -46,6 +46,17 @@ Three alternating runs of each, on a busy machine. An audit has one reader, and 
 | Aged in 2,048 partitions, before | 222 to 225 | 35, 35, 30 | 60, 63, 64 |
 | The same, after | 218 to 221 | 41, 39, 27 | 48, 61, 51 |
 
+On three running nodes with the aged data, 1.4 GiB each, from a cold page cache:
+
+| | device requests | seconds | the senders' CPU, s |
+| --- | --- | --- | --- |
+| Rebuilding an emptied node, before | 197,000, 196,000, 193,000 | 12.0, 11.4, 11.4 | 24, 23, 23 |
+| After | 28,500, 28,600, 28,400 | 10.7, 11.1, 11.9 | 17, 20, 22 |
+| About one round of audits on all three, before | 598,000, 352,000 | 21, 13 | |
+| After | 75,000, 58,000 | 10, 8 | |
+
+The rebuild was no faster. This disk has operations to spare, and 130 MiB/s is the rate at which two senders start. No finale ran beside it.
+
 By arithmetic, the audits of 30 GB every six hours now take 31 requests a second, or 1% of such a disk, where aged data took 6%.
 
 ## Limits

@@ -62,3 +62,31 @@ Each pair is two runs of 12 s on one cluster, through `scripts/compare.sh --comp
 | With one | 5.47 | 4.13 | 5.60 | 4.89 | 8.57 | 6.14 | 5.54 |
 
 The medians differ by 13%, but the pairs by -29% to +67%, and three are over a fifth. So that limit is still not shown to hold. The archiver was that from before the changes above.
+
+## Does a shared restore grow with the nodes?
+
+**Its work divides, but its time has not been seen to fall.** On machines of four cores, with one share on each, 3.8 GiB in 256 partitions took 38 s on three nodes, 41 on six and 62 on nine.
+Two of the six and several of the nine lost 1.2 to 2.6 cores to other tenants, and one that lost none was 83% idle.
+
+To find out why, 1.4 GiB of players of 50 KB was restored on eight crowded cores, onto a tmpfs, with nodes of 1 GiB. A slow node was stopped for 45 ms of each 50. One run each.
+
+| nodes | shares | partitions | slow nodes | the shares ended after, s | CPU s of each healthy node | partitions short of a replica at the end |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 1 | 64 | 0 | 10.8 | 21 to 22 | |
+| 6 | 4 | 64 | 0 | 9.4 to 9.7 | 10 | |
+| 3 | 3 | 256 | 0 | 9.9 | 19 | 0 |
+| 9 | 9 | 256 | 0 | 13.8 to 14.3 | 10 to 11 | 0 |
+| 9 | 9 | 256 | 1 | 10.2 to 10.7 | 8 to 9 | 46 |
+| 9 | 9 | 256 | 3 | 21.3 to 25.3 | 10 to 11 | 127 |
+
+All runs shared the same cores, so none could be faster than the first. The command took 9 CPU s alone, and 3 in each of four shares.
+
+- One slow node holds up nothing. It loses its leads, and catches up afterwards.
+- Three slow nodes of nine doubled the time. The likely reason is that a partition with two slow replicas commits at their pace. That fits the run on nine machines, but does not prove its cause.
+- By reading, all shares together have a 32nd of one node's memory on its way, however many nodes there are, or else one request each (`inFlightShare`). Requests to slow partitions fill that window, which would leave the other nodes idle.
+
+A window for each node would keep those busy. It was not built: the slow partitions would still end last, and with hundreds of shares it needs smaller requests to stay within a node's memory.
+So 2 TB on 200 nodes in 30 minutes remains an estimate. It needs 17 MiB/s at each node, where the three machines took 100.
+
+In one more run on four nodes, a share was killed, a node was killed and restarted, a finished share was repeated, and one was given another number of shares.
+Clients got `LOADING` after each step until the last partition was filled. Every byte of every list was then right.
