@@ -15,7 +15,9 @@
 // Calls that overlap are concurrent: Send passes on those to one partition in the order submitted,
 // but a retry may change the order of their effects. Within a [Client.Stream] or a [Client.Pipeline],
 // requests to one partition take effect in order across retries too, though a write that ends in
-// [ErrUnknown] may take effect at any later time.
+// [ErrUnknown] may take effect at any later time. In a Stream, a write waits for all earlier reads of its partition,
+// so that a retried read can't see it. A push, script or message waits for the earlier writes of its own partition,
+// and fails if a limit has stopped one.
 //
 // # Cost
 //

@@ -2,7 +2,27 @@
 
 Each page records a design decision: the problem, the options with their numbers, and the wrong guesses. Pages describe the code of their day, and the [manual](../README.md#documents) describes today's.
 
-[bugs/](bugs) has a page for each numbered bug, and [open problems](open-problems.md) says where to start on what is left.
+## Start here
+
+Read [Architecture](../docs/architecture.md), and then these in order. They go from one write to a whole cluster under load.
+
+1. [replication](replication.md): Why the log carries commands, and runs them only after they commit. *Its lock around the core is gone, and the core has [a goroutine](one-thread.md).*
+2. [failover-and-fencing](failover-and-fencing.md): How an old primary is stopped without a lease. *Its way of agreeing on the time has given way to [clocks](clocks.md).*
+3. [sent-to-all](sent-to-all.md): Which backups a commit waits for, and what waiting for all of them cost.
+4. [one-write](one-write.md): How a commit became one synced write. *Most of its figures are of Linux AIO, which threads have replaced.*
+5. [request-ids](request-ids.md): How millions of replies are remembered, so that a retry counts once.
+6. [sorted-set](sorted-set.md): The tree that holds a board in under 70 bytes a member.
+7. [collection-storage](collection-storage.md): How data reaches the disk without a write waiting for it.
+8. [controllers](controllers.md): Why Raft alone is not enough when a disk can be rolled back.
+9. [simulator](simulator.md): How those rules are tested from a seed, and the bugs that this found. *Its source patches are gone, for [named hooks](protocol-and-serving.md#named-hooks).*
+10. [contract](contract.md): What a client without request IDs is promised, and why guessing at its retries failed.
+11. [provisional-pops](provisional-pops.md): How a job outlasts a worker that hangs up. *Its pops that became final with time are gone, and pops now [always stack](pops-released-together.md).*
+12. [open-shares](open-shares.md): How matches update a board and their players together, without waiting for each other.
+13. [gateway-copies](gateway-copies.md): How a copy of a hot board answers reads, and stays exact.
+14. [edges](edges.md): How nodes share a board's clients when one machine can't take their packets.
+15. [where-time-goes](where-time-goes.md): What an update waits for on 200 nodes.
+
+The sections below list every page by topic. [bugs/](bugs) has a page for each bug, and [open problems](open-problems.md) says where to start on what is left.
 
 ## Replication and failover
 
@@ -69,6 +89,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [tree-off-core](tree-off-core.md): The core queues a board's changes of rank, and whoever needs them makes them.
 - [drafts](drafts.md): Socket threads draft the replies to hot reads, and the core checks them.
 - [gateway-copies](gateway-copies.md): A gateway keeps a copy of a hot board exact, by one pull for each batch of reads.
+- [pulls](pulls.md): A copy has several pulls under way, and updates may pass the reads that wait for them.
 - [gateway-path](gateway-path.md): Short reads go under request IDs, so that pipelined writes need not wait for them.
 - [overload](overload.md): A crowd is refused, and a bulk job is held back.
 - [starved-hosts](starved-hosts.md): A small backlog must last longer before it counts as overload.
@@ -117,6 +138,7 @@ Each page records a design decision: the problem, the options with their numbers
 - [referrals](referrals.md): A request ID whose block must be decided in another slot stores a referral to it.
 - [scripts](scripts.md): Each entry carries its script, which every replica runs under the same limits.
 - [functions](functions.md): `FCALL` reads the libraries anew, and then runs as a script.
+- [briefings](briefings.md): What a script learns of subscribers travels in its entry.
 - [script-meter](script-meter.md): A script's work is made to fit its price, since old logs keep the old prices.
 - [blocking-pops](blocking-pops.md): A pop waits at the primary, and is logged right behind the push.
 - [waiter-order](waiter-order.md): The primary runs Valkey's loop on a forecast of the log's end, and pauses where it can't forecast.
@@ -180,6 +202,6 @@ Each page records a design decision: the problem, the options with their numbers
 These decide nothing by themselves.
 
 - Speed: [first-finale](first-finale.md), [performance-runs](performance-runs.md), [cost-of-fixes](cost-of-fixes.md), [long-event](long-event.md), [timing-runs](timing-runs.md), [clients-runs](clients-runs.md).
-- Size: [where-time-goes](where-time-goes.md), [full-size](full-size.md), [scale-runs](scale-runs.md), [sizing-runs](sizing-runs.md).
+- Size: [where-time-goes](where-time-goes.md), [full-size](full-size.md), [large-failures](large-failures.md), [scale-runs](scale-runs.md), [sizing-runs](sizing-runs.md).
 - Faults and chores: [stall-runs](stall-runs.md), [slow-machines-runs](slow-machines-runs.md), [overload-runs](overload-runs.md), [moves-runs](moves-runs.md), [backup-runs](backup-runs.md).
 - Checks of the promises: [review](review.md), [check-of-the-promises](check-of-the-promises.md), [final-check](final-check.md).

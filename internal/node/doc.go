@@ -1,7 +1,7 @@
 // Package node runs a storage node. It gives a serve.Host its disk, sockets and
 // clock, and joins it to the client server, the engine and the controllers.
 //
-// node.go starts and stops the parts, core.go has the one lock under which they
+// node.go starts and stops the parts, core.go has the one goroutine on which they
 // meet, links.go and copies.go talk to other nodes, and folder.go guards the data folder.
 //
 // # The folder
