@@ -216,3 +216,8 @@ The controllers opened three edges by themselves. Nothing was refused, the longe
 An update spent 9.3 ms at the primary, 6.2 of them for a backup, and 32 in its slowest 1%. Those were 12.4, 9.0 and 74 without edges.
 **But its whole wait is no shorter.** It is 2.8 times the echo's, as it was without edges, since an edge is one more trip through a busy machine's tunnel. What edges gain here is room at the primary.
 The controllers' logs have 27 replacements of a node's primaries, the killed machine's among them. Matches were not run, since their benchmark can't be spread over machines.
+
+## The whole event for 15 minutes
+
+**The question.** Is every answer right through 15 minutes of the whole event on 40 million members, with a killed edge, a killed primary and a move? Do [busy edges' fewer packets](busy-edges.md) shorten the tail, and does a starved edge now recover?
+One machine can't hold 32 copies of that board. The layout is the smallest that has carried the event: 32 edges of 2 cores, and 8 cores for each node that may lead.
