@@ -125,3 +125,11 @@ Three tests changed by themselves:
 | `TestAcrossSlots` | Its gateway's timeout is 90 s, since some requests take dozens of commits in a row. Only the script of endless rounds goes through a gateway on the defaults, and its time no longer includes the set-up |
 | The scene `doubt` of `TestDecisionThatItsNodeReadsLateRunsOnlyIfItsClientHasStayed` | It keeps its 1.5 s. The first write has a request ID, and a block that is refused before its decision leaves is sent again. The client now leaves only on `UNKNOWN`, where any error would do |
 | `TestOpenBugIdleClusterClientMeetsAClosedPort` | It stops the node that its client takes for the primary. After a failover by chance it stopped another, and the bug would not have shown |
+
+**Left.** One such failure was [the product's](bugs/votes-lost-in-a-stall.md). These each failed once under stalls, and still can. Stalls of the disk alone were not tried.
+
+| test | cause |
+| --- | --- |
+| `TestUsersOutliveEveryProcessAndTheControllersFolders` | A change of users lost the controllers' leader, and rightly got `UNKNOWN` |
+| `TestSettingsThatOverflowStayRefused` | A server that is short of buffers counts its own pause as its client's stall, and closes the connection |
+| `TestRunThatFoundNoLeaderAcceptsNoLossForTheNext` | The dry run found no leader, and took a controller for cut off. Inferred: the stall used up its wait for an election |

@@ -9,3 +9,9 @@
 **Result.** That test peaks at 149 to 153 MiB. The rest is the boards, which a node of this size must hold since earlier releases did.
 
 **Cost.** Near 168 MiB, boards in use may take 94% of the cache, where they took 75%. The change has no test of its own.
+
+## What varies
+
+At loads of 30 to 350 on 32 cores, five runs of that test peaked at 149 to 152 MiB. Of that, 50 are the executable, which can't map more than its 52. Two boards take 55 to 57, and the fullest node has 10 more in the C heap, where Pebble's cache is. Only what is allocated during a collection varies, by about 7.
+
+Unmapping the executable after the start was tried. It saved 2 or 3 MiB, since the kernel maps it again in large pieces. To leave the executable out of the test would either keep the same margin or allow more, so the test is unchanged.

@@ -14,4 +14,6 @@ The test's own steps were then looped 39 times on two cores each, with fresh dat
 The logs of one mixed cluster under those loads, 39,344 entries in six partitions, were then replayed by both engines, and compared by digest. In five partitions that was after each entry, and each run or bundle cut at random, as primary and as backup, with a snapshot of this release installed about every 16 entries.
 The sixth got only 0.4.0's runs, and far fewer snapshots. No digest differed. So the cause is unlikely to be in what an entry does, or in what a snapshot carries. A race with work in the background is not ruled out.
 
+A further reading asked whether a pop's `Work` could differ in a process that has just started. In 0.4.0 it counts neither a miss in the cache of scripts nor the growth of a reply's buffer, and the meter's charges have not changed since.
+
 A disputed audit now logs which parts differ (`snapshot/parts.go`). A node of 0.4.0 sends no parts, so that will name the part only if the fault shows within this release.

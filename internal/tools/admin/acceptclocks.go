@@ -61,10 +61,16 @@ func (c *Client) acceptOutage(ctx context.Context, say Progress) (*Cluster, erro
 	return c.askBriefly(ctx, controller.AdminRequest{})
 }
 
-// hearClocks gives the machines a moment to be heard, so that the first of them does not speak for all.
 func (c *Client) hearClocks(ctx context.Context) (*Cluster, error) {
-	for began := time.Now(); ; {
-		cluster, err := c.askBriefly(ctx, controller.AdminRequest{})
+	return awaitVotes(ctx, func() (*Cluster, error) { return c.askBriefly(ctx, controller.AdminRequest{}) })
+}
+
+// awaitVotes gives the machines a moment to be heard, so that the first of them does not speak for all.
+// That begins again if votes are lost, as they are in a stall or a change of leader.
+func awaitVotes(ctx context.Context, ask func() (*Cluster, error)) (*Cluster, error) {
+	began := time.Now()
+	for since, heard := began, 0; ; {
+		cluster, err := ask()
 		switch {
 		case err != nil:
 			return nil, err
@@ -72,9 +78,12 @@ func (c *Client) hearClocks(ctx context.Context) (*Cluster, error) {
 			return nil, errors.New(cluster.View.Halted)
 		case !cluster.Created():
 			return nil, ErrNotCreated
-		case cluster.View.Clocks.Heard == cluster.View.Clocks.Machines || time.Since(began) > votePatience:
+		case cluster.View.Clocks.Heard < heard && time.Since(began) < acceptPatience:
+			since = time.Now()
+		case cluster.View.Clocks.Heard == cluster.View.Clocks.Machines || time.Since(since) > votePatience:
 			return cluster, nil
 		}
+		heard = cluster.View.Clocks.Heard
 		if err := pause(ctx); err != nil {
 			return nil, err
 		}
