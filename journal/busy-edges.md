@@ -26,7 +26,7 @@ Applying takes 1.6 to 1.8 µs a change, or a tenth of what the edge and its tunn
 | Hold replies | A reply that has taken over 8 ms waits up to half of the excess, and 25 ms at most, if the connection's next call was sent within that time |
 | Nap | While replies take that long, a node without a spare core looks at its sockets once a millisecond, unless its own threads wake it |
 
-Each row is the median of six runs of 6 s, or of three from the fifth row on, with the range of the p99. The machine was quiet, the board had 5 million members, and the log took 3 ms. An update by the other way took about 25 ms, so no wait here can be shorter.
+Each row is the median of six runs of 6 s, or of three from the fifth row on, with the range of the p99. The machine was quiet, the board had 5 million members, and the log took 3 ms. An update by the other way took about 25 ms, which is about the least to expect.
 
 | at 19,000 requests a second | the edge, cores | its tunnel | packets a second | p50, ms | p99 |
 | --- | --- | --- | --- | --- | --- |
@@ -45,6 +45,17 @@ In these trials the naps were always on.
 **What failed.** Holds alone save less than they seem to, since each reply that is spared draws an acknowledgement in its place. The first naps gave up their processor, and the runtime's monitor thread then woke so often that the edge used more CPU than before.
 At first the byte was left for the rest of the connection's life, and the table has that. We then ran the server's tests with it on for every socket, and a long pipeline hung: one byte kept a buffer of 96 KB, and so the window shut. It is now left only behind short input, and taken once no call is at a copy.
 
+| as built, median of three or six runs in turn | cores, with the tunnel | packets a second | p50, ms | p99 |
+| --- | --- | --- | --- | --- |
+| 12,500 a second, before | 1.56 | 18,900 | 30 | 72 (63 to 85) |
+| After | 1.28 | 15,500 | 21 | 51 (47 to 56) |
+| 19,000, before | 1.90 | 27,400 | 59 | 137 (113 to 155) |
+| After | 1.57 | 21,500 | 22 | 70 (62 to 74) |
+| 30,000, before | 2.00 | 30,200 | 256 | 340 (326 to 487) |
+| After | 1.80 | 26,400 | 55 | 138 (124 to 167) |
+
+Those builds are b8b30181 and 073efd94, and updates by the other way took 10 to 29 ms.
+
 **What it costs.** A nap also delays the node's other partitions, by up to a millisecond for each message. So a node whose core is a quarter busy takes none. An edge that is killed may now reset a connection that it would have closed.
 
 ## Past the limit
@@ -56,7 +67,18 @@ With deep batches, two cores serve over 150,000 requests a second. But a surge o
 
 All connections now share room for 32,768 calls at copies, and the rest of a backlog waits in the sockets. Our first rule gave a connection as many calls as there was room left. In a model of 100 connections its shares went round in waves, so they are now simply equal.
 
-After both, and on a very busy machine, 80,000 requests a second with a stall of 5 s were all served within 3 to 5 s of the last, in two runs. Before, such a run still had a backlog when its requests timed out at 20 s.
+The two were not timed apart on a quiet machine. On a very busy one, the first alone still left a collapse, and with both a stall of 5 s was worked off with no error.
+
+| three runs each, quiet machine | before | after |
+| --- | --- | --- |
+| 80,000 a second for 10 s, with the replicas paused for 4: the last reply came in second | 14, 17, 10 | 11, 12, 11 |
+| Millions of resends in that | 3.6, 5.9, 1.1 | 2.2, 2.1, 1.9 |
+| An edge of one core, offered 240,000 a second for 6 s: thousands served a second, however late | 69, 53, 80 | 40, 79, 79 |
+| Of those, within a second | 7, 15, 22 | 16, 14, 24 |
+| The last reply came in second | 16, 27, 15 | 16, 15, 15 |
+
+**So an edge misses the aim of keeping its useful work past its limit,** already at three times. Where it refuses nothing it serves 79,000, but seconds late. In one run of each build it began to refuse, and then served a half to two thirds as much.
+We infer that 100 connections are too few to be taken for a crowd at once, and that by then each has thousands of requests to resend. A primary's surge was not measured again.
 
 ## Not built: leaving an edge that is behind
 
