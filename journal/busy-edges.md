@@ -47,8 +47,8 @@ At first the byte was left for the rest of the connection's life, and the table 
 
 | as built, median of three or six runs in turn | cores, with the tunnel | packets a second | p50, ms | p99 |
 | --- | --- | --- | --- | --- |
-| 12,500 a second, before | 1.56 | 18,900 | 30 | 72 (63 to 85) |
-| After | 1.28 | 15,500 | 21 | 51 (47 to 56) |
+| 12,500 a second, before | 1.59 | 18,900 | 30 | 72 (63 to 85) |
+| After | 1.26 | 15,500 | 21 | 51 (47 to 56) |
 | 19,000, before | 1.90 | 27,400 | 59 | 137 (113 to 155) |
 | After | 1.57 | 21,500 | 22 | 70 (62 to 74) |
 | 30,000, before | 2.00 | 30,200 | 256 | 340 (326 to 487) |
