@@ -202,6 +202,6 @@ The sections below list every page by topic. [bugs/](bugs) has a page for each b
 These decide nothing by themselves.
 
 - Speed: [first-finale](first-finale.md), [performance-runs](performance-runs.md), [cost-of-fixes](cost-of-fixes.md), [long-event](long-event.md), [timing-runs](timing-runs.md), [clients-runs](clients-runs.md).
-- Size: [where-time-goes](where-time-goes.md), [full-size](full-size.md), [large-failures](large-failures.md), [scale-runs](scale-runs.md), [sizing-runs](sizing-runs.md).
+- Size: [where-time-goes](where-time-goes.md), [full-size](full-size.md), [large-failures](large-failures.md), [large-nodes](large-nodes.md), [scale-runs](scale-runs.md), [sizing-runs](sizing-runs.md).
 - Faults and chores: [stall-runs](stall-runs.md), [slow-machines-runs](slow-machines-runs.md), [overload-runs](overload-runs.md), [moves-runs](moves-runs.md), [backup-runs](backup-runs.md).
 - Checks of the promises: [review](review.md), [check-of-the-promises](check-of-the-promises.md), [final-check](final-check.md).
