@@ -1,6 +1,6 @@
 // Floor times the least that a replicated write can take on this machine. A client sends a message to a primary, which passes it
 // to two backups. All three sync a block, and the primary answers once it and one backup have. There is no store, and no
-// message waits for another. scripts/waits.sh runs it.
+// message waits for another. It reports the stages that it shares with an update. scripts/floor.sh runs it.
 package main
 
 import (
@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -42,8 +41,10 @@ func main() {
 	count := int(*rate * duration.Seconds())
 	client, fromClient := connect(*port)
 	votes := make([]atomic.Int32, count)
+	traces := make([]trace, count)
 	vote := func(number int, weight int32) {
 		if sum := votes[number].Add(weight); sum >= enough && sum-weight < enough {
+			traces[number].end(backup)
 			send(fromClient, number)
 		}
 	}
@@ -57,34 +58,39 @@ func main() {
 	}
 	sync := newLog()
 	go receive(fromClient, func(number int) {
-		for _, backup := range backups {
-			send(backup, number)
+		traces[number].end(request)
+		for _, toBackup := range backups {
+			send(toBackup, number)
 		}
-		sync(number, func() { vote(number, ownVote) })
+		traces[number].end(link)
+		sync(number, func() {
+			traces[number].end(disk)
+			vote(number, ownVote)
+		})
 	})
 
-	waits := slices.Sorted(slices.Values(timeMessages(client, count)))
-	at := func(share float64) float64 { return waits[int(share*float64(count-1))].Seconds() * 1000 }
-	fmt.Printf("bare replicated echo: p50 %.2f p99 %.2f p99.9 %.2f max %.2f\n", at(0.5), at(0.99), at(0.999), at(1))
+	timeMessages(client, traces)
+	report(traces)
 }
 
 // timeMessages polls, as tallow bench does with --spin. A wait counts from when its message was due.
-func timeMessages(client *os.File, count int) (waits []time.Duration) {
-	dues, message := []time.Time{time.Now()}, make([]byte, messageSize)
+func timeMessages(client *os.File, traces []trace) {
+	message := make([]byte, messageSize)
 	readable := []unix.PollFd{{Fd: int32(client.Fd()), Events: unix.POLLIN}}
 	var yielder wait.Yielder
-	for len(waits) < count {
-		if next := len(dues) - 1; next < count && time.Until(dues[next]) <= 0 {
+	for next, answered, due := 0, 0, time.Now(); answered < len(traces); {
+		if next < len(traces) && time.Until(due) <= 0 {
+			traces[next].due = due
 			send(client, next)
-			dues = append(dues, dues[next].Add(time.Duration(rand.ExpFloat64() / *rate * float64(time.Second))))
+			next, due = next+1, due.Add(time.Duration(rand.ExpFloat64() / *rate * float64(time.Second)))
 		}
 		if ready, _ := unix.Poll(readable, 0); ready > 0 {
-			waits = append(waits, time.Since(dues[read(client, message)]))
+			traces[read(client, message)].end(reply)
+			answered++
 		}
 		raw.YieldCore()
 		yielder.Yield(time.Now())
 	}
-	return waits
 }
 
 // newLog returns a function that starts a synced write over blocks that have been written before, and calls done after it.
