@@ -58,6 +58,9 @@ const (
 	slowPass = 300 * time.Microsecond
 	// A thread is kept for between one and two of these after the last window that needed it.
 	memory = 5 * time.Second
+	// shortMemory replaces that while fewer threads would do, and could spin. One stall would otherwise leave a node
+	// with four that sleep, and twice the p99, for ten seconds (journal/stages.md).
+	shortMemory = 500 * time.Millisecond
 )
 
 // MostThreads returns the most socket threads that so many cores have a use for. More would outrun any main thread.
@@ -106,6 +109,8 @@ type policy struct {
 	// needs are the highest since rememberedAt, and in the memory before that.
 	needs        [2]int
 	rememberedAt time.Time
+	// manyNeededAt is when it last needed more threads than may spin.
+	manyNeededAt time.Time
 	// meanWork covers the last ten windows or so. Those without clients count as idle.
 	meanWork float64
 	// meanMain is the main thread's own work in that time, as a backup too.
@@ -113,9 +118,9 @@ type policy struct {
 }
 
 // expectClients starts the threads that a busy backup will need once the clients find it. Measuring would take two windows.
-func (p *policy) expectClients() {
+func (p *policy) expectClients(now time.Time) {
 	if p.meanMain >= workToSpin {
-		p.needs[0] = max(p.needs[0], threadsIfSaturated)
+		p.needs[0], p.manyNeededAt = max(p.needs[0], threadsIfSaturated), now
 	}
 }
 
@@ -145,6 +150,9 @@ func (p *policy) decide(now time.Time, w work, s share) {
 		p.needs, p.rememberedAt = [2]int{0, p.needs[0]}, now
 	}
 	need := w.threadsNeeded(p.Threads)
+	if min(need, p.lastNeed) > mostSpinning {
+		p.manyNeededAt = now
+	}
 	p.needs[0], p.lastNeed = max(p.needs[0], min(need, p.lastNeed)), need
 	p.Threads = min(max(p.needs[0], p.needs[1]), s.allows(p.Threads))
 	p.Assisted = s.idle >= idleToAssist
@@ -152,5 +160,8 @@ func (p *policy) decide(now time.Time, w work, s share) {
 	p.meanMain += (w.main - p.meanMain) / 10
 	p.Spins = p.meanWork >= workToSpin && s.cores >= coresToSpin
 	maySpin := min(mostSpinning, int(s.cores+slack)-coresBesideSockets)
+	if p.Spins && maySpin == mostSpinning && now.Sub(p.manyNeededAt) >= shortMemory {
+		p.Threads = min(p.Threads, mostSpinning)
+	}
 	p.SocketsSpin = p.Spins && p.Threads > 0 && p.Threads <= maySpin
 }

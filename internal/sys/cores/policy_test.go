@@ -57,7 +57,7 @@ func TestOnlyABusyBackupStartsThreadsBeforeItsClientsCome(t *testing.T) {
 	for main, want := range map[float64]int{0.05: 0, 0.5: threadsIfSaturated} {
 		m := model{share: share{cores: 16}}
 		m.run(time.Second, work{main: main})
-		m.expectClients()
+		m.expectClients(m.now)
 		if m.run(window, work{main: main}); m.Threads != want {
 			t.Errorf("with %v cores of work it has %d threads, not %d", main, m.Threads, want)
 		}
@@ -136,6 +136,20 @@ func TestTwoSocketThreadsSpinWhileThereIsWorkAndCoresToSpare(t *testing.T) {
 		m.share = shareOf(step.use, step.limit)
 		if m.run(time.Second/2, step.offered); m.Threads != step.threads || m.SocketsSpin != step.want {
 			t.Errorf("%s, the plan is %+v", step.what, m.Plan)
+		}
+	}
+}
+
+func TestSocketThreadsSoonSpinAgainAfterAStall(t *testing.T) {
+	hot, catchingUp := work{main: 0.4, sockets: 0.9}, work{main: 0.6, sockets: 2}
+	m := model{share: share{cores: 8}}
+	m.run(time.Second, hot)
+	for range 2 {
+		if m.run(2*window, catchingUp); m.Threads != 4 {
+			t.Fatalf("it catches up with %d threads", m.Threads)
+		}
+		if m.run(shortMemory, hot); m.Threads != 2 || !m.SocketsSpin {
+			t.Fatalf("the plan is then %+v", m.Plan)
 		}
 	}
 }

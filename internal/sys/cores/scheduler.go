@@ -39,7 +39,7 @@ func NewScheduler() *Scheduler {
 func (s *Scheduler) WorkedOnSockets(duration time.Duration) { s.sockets.Add(int64(duration)) }
 
 // ExpectClients says that the node is taking over a hot key.
-func (s *Scheduler) ExpectClients() { s.policy.expectClients() }
+func (s *Scheduler) ExpectClients() { s.policy.expectClients(time.Now()) }
 
 // MayNap reports whether the main goroutine has no core to spin on, and little work but its sockets. A nap delays its peers' messages too.
 func (s *Scheduler) MayNap() bool { return !s.policy.Spins && s.policy.meanMain < workToSpin }
