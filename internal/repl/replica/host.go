@@ -80,6 +80,7 @@ type Host struct {
 	holdingsAt   time.Duration // and a standby's holdings
 
 	tailBytes     int
+	recentBytes   int
 	tickets       uint64                 // see NextTicket
 	incoming      [prefetchBatch]message // working memory of Receive
 	leastCapacity replog.Capacity        // working memory of followersCapacity

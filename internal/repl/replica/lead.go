@@ -88,6 +88,7 @@ func (r *Replica) stopLeading() {
 		f.stop()
 	}
 	r.lead = nil
+	r.dropRecent()
 }
 
 func (l *leader) follower(member clustermap.Member) *follower {

@@ -27,6 +27,8 @@ type partitionLog struct {
 	rewrites uint32
 	released [2]clustermap.Seq // as last given to Log.Release
 	leases   leases
+	// recent holds consecutive applied entries for the readers with leases.
+	recent fifo.Queue[replog.Entry]
 }
 
 // syncWait is something to note, or do, when the log is synced up to mark.
@@ -139,6 +141,7 @@ func (r *Replica) forgetAfter(seq clustermap.Seq) {
 		r.countTail(-tail[keep-1].Size())
 	}
 	r.tail.Truncate(keep)
+	r.dropRecent()
 	r.backlog.Truncate(0)
 	r.logged, r.synced = min(r.logged, seq), min(r.synced, seq)
 	r.rewrites++
@@ -151,11 +154,12 @@ func (r *Replica) trimTail() {
 		e := r.tail.Front()
 		fits := h.tailBytes <= h.tuning.TailBytes && (r.lead != nil || r.tailBytes <= h.tuning.TailBytes/backupTailDivisor)
 		if e.Seq > r.synced || e.Seq > r.applied && fits {
-			return
+			break
 		}
 		r.countTail(-e.Size())
-		r.tail.Pop()
+		r.keepRecent(r.tail.Pop())
 	}
+	r.trimRecent()
 }
 
 // releaseLog tells the Log what it may trim, and learns what it has.

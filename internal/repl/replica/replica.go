@@ -281,6 +281,8 @@ func (r *Replica) sweep() {
 	}
 	r.releaseLog()
 	r.tail.Shrink()
+	r.trimRecent()
+	r.recent.Shrink()
 	if r.lead == nil {
 		if r.damaged { // its hello may have been lost, and an idle leader would not ask again
 			r.follow.greet = true

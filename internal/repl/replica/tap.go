@@ -84,11 +84,20 @@ func (r *Replica) unread(after clustermap.Position) (through clustermap.Seq, los
 	return through, false
 }
 
+// InMemory returns a chunk of what Unread reports, or nothing if that would need the disk.
+func (t Tap) InMemory(after clustermap.LogPosition) []replog.Entry {
+	through, _ := t.Unread(after)
+	if through == 0 {
+		return nil
+	}
+	return t.host.Replica(after.Partition).copyFromMemory(after.Seq+1, through)
+}
+
 // Read fetches a chunk of what Unread reports. done gets nothing, perhaps at once, if that is nothing.
 func (t Tap) Read(after clustermap.LogPosition, done func([]replog.Entry)) {
 	through, _ := t.Unread(after)
-	if through == 0 {
-		done(nil)
+	if entries := t.InMemory(after); through == 0 || len(entries) > 0 {
+		done(entries)
 		return
 	}
 	t.host.log.Read(after.Partition, after.Seq+1, t.host.tuning.ChunkBytes, func(entries []replog.Entry) {
