@@ -73,7 +73,7 @@ func floorPowerOfTwo(count int) int { return 1 << bits.Len(uint(max(count, 0))) 
 type work struct {
 	main    float64       // without the sockets' part
 	sockets float64       // on whichever threads
-	pass    time.Duration // the main thread's mean
+	pass    time.Duration // the main thread's mean, weighted by length, since a long pass holds up more requests
 }
 
 // forClients leaves out the work of a node that is only a backup. A spinning core for each would cost more than it gains.

@@ -18,9 +18,11 @@ const (
 type Scheduler struct {
 	policy policy
 	// main and sockets are the work since windowAt, and unmeasured all of it since measuredAt.
-	main, unmeasured     time.Duration
-	sockets              atomic.Int64
-	passes               int
+	main, unmeasured time.Duration
+	sockets          atomic.Int64
+	// counted is the work up to the last pass, and squares the sum of each pass's square.
+	counted              time.Duration
+	squares              float64
 	windowAt, measuredAt time.Time
 
 	share   atomic.Pointer[share]
@@ -47,13 +49,14 @@ func (s *Scheduler) MayNap() bool { return !s.policy.Spins && s.policy.meanMain 
 // Plan ends a pass of the main goroutine, and takes its other work in that. There must be several a second.
 func (s *Scheduler) Plan(now time.Time, worked time.Duration) Plan {
 	s.main += worked
-	s.passes++
+	pass := s.main + time.Duration(s.sockets.Load()) - s.counted
+	s.counted, s.squares = s.counted+pass, s.squares+float64(pass)*float64(pass)
 	if elapsed := now.Sub(s.windowAt); elapsed >= window {
 		sockets := time.Duration(s.sockets.Swap(0))
-		w := work{float64(s.main) / float64(elapsed), float64(sockets) / float64(elapsed), (s.main + sockets) / time.Duration(s.passes)}
+		w := work{float64(s.main) / float64(elapsed), float64(sockets) / float64(elapsed), time.Duration(s.squares / float64(max(s.counted, 1)))}
 		s.policy.decide(now, w, *s.share.Load())
 		s.unmeasured += s.main + sockets
-		s.main, s.passes, s.windowAt = 0, 0, now
+		s.main, s.counted, s.squares, s.windowAt = 0, 0, 0, now
 		s.measureIfBusy(now)
 	}
 	return s.policy.Plan
