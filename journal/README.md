@@ -191,7 +191,7 @@ The sections below list every page by topic. [bugs/](bugs) has a page for each b
 - [generator-loops](generator-loops.md): Its generator runs the shipped client on event loops.
 - [world-event](world-event.md): How near the world event is, and what stands in the way.
 - [lean-generator](lean-generator.md): A benchmark whose generator is not the limit.
-- [stages](stages.md): Where the time of a request goes, from samples.
+- [stages](stages.md): Where the time of a request goes, from samples, and an update's stages beside their floors.
 - [logged-reads](logged-reads.md): Why stock clients overloaded a board, and its highest rates beside Valkey's.
 - [past-the-limit](past-the-limit.md): Overload of a machine's packets, and through gateways.
 - [wide-timing](wide-timing.md): Every command family is timed beside Valkey, by every route.

@@ -19,7 +19,7 @@ After a jam, primaries stay away for two minutes: 2 of 3,000 simulated runs show
 
 ## What a cut costs
 
-The finale's p99 must stay within 10% with a cut each second. **[One run](#a-whole-standbys-cost-on-a-quiet-machine) puts a whole standby at 19%.** `scripts/cuts.sh` at first ran the finale and the game together, without and then with an archive,
+The finale's p99 must stay within 10% with a cut each second. **[Two runs](#recent-entries-come-from-memory) put a whole standby at 8% and 12%.** `scripts/cuts.sh` at first ran the finale and the game together, without and then with an archive,
 on 8 shared cores at a load of 300: five nodes, 5,000 operations a second of each, for 15 s, with data in memory. The update p99 was 21 ms without and 25 with,
 in one pair whose generator was 6 and 9 ms late, so both are void. Run it on a quiet machine before building, in both orders.
 
@@ -152,3 +152,23 @@ One run of `scripts/cuts.sh` at 70285af2 froze and thawed a standby under the fi
 | Following, 25 s | 1.43 | 7.10 | 6.66 | 11.3 |
 
 **That is 19% more at p99, and the limit is 10%.** It counts the pulling with the cuts, and the five nodes shared their cores, so it does not say which costs more. Reads slowed as much as updates, and holds don't touch reads, which points to the pulling.
+
+### Recent entries come from memory
+
+It was the pulling. The log is written past the page cache, so each pull read from the disk on which commits wait, and the kernel read up to 8 MiB ahead: nodes that asked for 2 to 4 MB in 10 s read up to 29.
+Each partition also cost two turns of the core and a goroutine. A pull lasted 38 ms at the hot node, and 73% of the slowest 1% of updates met one.
+
+A leader whose log has a reader now keeps its applied entries for a second, in a quarter of the memory for entries at most (`replica/recent.go`). One turn of the core takes those of 256 partitions. A reader that is further behind gets the disk, as before.
+A pull then lasted 10 ms, and 12% of the slowest updates met one. Archives and backups read in the same way.
+
+These are the finale's updates, in ms. Each run froze and thawed the standby six to eight times, and it was 1.1 s behind at most.
+
+| entries come from | p99, frozen | following | | the median second's p99, frozen | following |
+| --- | --- | --- | --- | --- | --- |
+| The disk | 4.29 | 8.00 | +87% | 4.10 | 6.14 |
+| The disk, by a switch in the new code | 3.78 | 6.43 | +70% | 3.73 | 5.63 |
+| **Memory** | 4.77 | 5.15 | **+8%** | 4.48 | 4.32 |
+| **Memory** | 4.35 | 4.86 | **+12%** | 4.26 | 4.48 |
+
+**So the cost is now at the limit of 10%, and not shown to be under it.** In the third run's six pairs of turns, following was slower in three and quicker in three.
+Fewer and larger pulls were not tried, since they add to what a promotion loses. Pulls from backups would read the same disks.

@@ -131,3 +131,5 @@ Three more rounds at 2d8f016f, with no CPU withheld, were worse. **So the p99 is
 | 7 | 1.18, 4.22 | 0.88, 2.38 |
 
 A run of 11 minutes had a p99 of 28 ms and a p99.9 of 122, but is void, since the host withheld CPU. Its 13.3 million acknowledged writes were exact.
+
+[stages.md](stages.md#why-some-runs-were-much-worse) has a cause of such differences between runs, and later figures.
