@@ -16,6 +16,7 @@ type importCommand struct {
 	From         string    `required:"" placeholder:"URL" help:"The source, or any node of its cluster: host, host:port or redis[s]://[[user:]password@]host[:port][/database]."`
 	FromPassword verbatim  `group:"Security" placeholder:"TEXT" help:"The source's password, in place of one in the URL. Prefer the variable, since other users can see flags."`
 	FromTLSCA    localPath `group:"Security" name:"from-tls-ca" placeholder:"FILE" help:"PEM authority of the source's certificate, if the system doesn't know it. With it, connections to the source use TLS."`
+	FromPSYNC    []string  `name:"from-psync" placeholder:"NAME" help:"The name under which the source offers PSYNC to --follow, if it has renamed that. List several if its servers differ. A dropped link may then cost a new snapshot, whatever the backlog."`
 	Follow       bool      `xor:"mode" typed:"" help:"Keep up with the source's writes, until a signal asks for the cutover."`
 	Replace      bool      `xor:"mode" typed:"" help:"Overwrite keys that Tallow holds with another value."`
 	VerifyOnly   bool      `xor:"mode" typed:"" help:"Compare the two, and write nothing."`
@@ -39,7 +40,8 @@ have, as with cluster-preferred-endpoint-type hostname. If the source's clock is
 keep the time that they had left.
 
 Without --follow, it reports a key as SKIPPED if it has a module's type or is past a limit, EXTRA if only Tallow has it, KEPT
-if Tallow held another value, and DIFFERENT if the copy doesn't match. WARNING means that other databases have keys.
+if Tallow held another value, and DIFFERENT if the copy doesn't match. A WARNING names what else stays behind: other databases,
+function libraries, cached scripts, users and modules.
 --replace leaves a frozen key alone, and needs room for both values of a large one.
 
 For --follow, the source's user must be able to read, and to run PSYNC, REPLCONF, INFO, TIME, SELECT, MULTI, EXEC and
@@ -70,7 +72,9 @@ func (c importCommand) Run(ctx context.Context) (err error) {
 	var report *importer.Report
 	allow := importer.Allowances{Partial: c.AllowPartial, Extra: c.AllowExtra}
 	if c.Follow { // the first signal asks for the cutover
-		report, err = importer.Follow(context.WithoutCancel(ctx), importer.FollowOptions{Options: options, Allow: allow, Finish: ctx.Done(), VerifyFor: c.VerifyFor})
+		report, err = importer.Follow(context.WithoutCancel(ctx), importer.FollowOptions{
+			Options: options, Allow: allow, Finish: ctx.Done(), VerifyFor: c.VerifyFor, OtherPSYNCNames: c.FromPSYNC,
+		})
 	} else {
 		report, err = importer.Run(ctx, options)
 	}

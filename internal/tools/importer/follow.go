@@ -25,6 +25,8 @@ type FollowOptions struct {
 	Finish <-chan struct{}
 	// VerifyFor bounds the comparison at the cutover, unless it is 0.
 	VerifyFor time.Duration
+	// OtherPSYNCNames are tried in order at a server that does not know PSYNC. Each server may have its own.
+	OtherPSYNCNames []string
 }
 
 type follower struct {
@@ -93,6 +95,7 @@ func (f *follower) prepare(ctx context.Context) error {
 	}
 	for i, master := range f.source.masters {
 		s := &shard{importer: f.importer, name: master.Options().Addr, slots: f.source.first[i][slotsField], owns: new(slotSet)}
+		s.psyncNames = append([]string{"PSYNC"}, f.options.OtherPSYNCNames...)
 		s.batch = batchFor(f.target, s.noteEmptied)
 		s.holds, s.lag.heard = newHolds(s.batch, f.target.Now), time.Now()
 		s.doubted, s.gone = map[string]bool{}, map[string]bool{}

@@ -31,7 +31,7 @@ type following struct {
 	said         string
 }
 
-func follow(t *testing.T, address string, target *client.Client) *following {
+func follow(t *testing.T, address string, target *client.Client, otherPSYNCNames ...string) *following {
 	f := &following{t: t, finish: make(chan struct{}), done: make(chan struct{})}
 	from, err := importer.ParseAddress(address)
 	if err != nil {
@@ -45,7 +45,7 @@ func follow(t *testing.T, address string, target *client.Client) *following {
 	go func() {
 		defer close(f.done)
 		allow := importer.Allowances{Partial: true}
-		if f.report, f.err = importer.Follow(t.Context(), importer.FollowOptions{Options: options, Allow: allow, Finish: f.finish}); f.err == nil {
+		if f.report, f.err = importer.Follow(t.Context(), importer.FollowOptions{Options: options, Allow: allow, Finish: f.finish, OtherPSYNCNames: otherPSYNCNames}); f.err == nil {
 			f.err = f.report.Verdict(allow)
 		}
 	}()

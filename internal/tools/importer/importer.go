@@ -115,7 +115,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 }
 
 func (im *importer) warnOfSource(ctx context.Context) {
-	im.source.warnOfLibraries(ctx, im.report)
+	im.source.warnOfLeftovers(ctx, im.report)
 	if im.source.primaryUnasked {
 		im.report.warn("the source is a replica whose primary could not be asked, so writes that are still on their way to it are missing")
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/tools/importer/rdb"
 )
 
 const (
@@ -30,6 +31,7 @@ var (
 	errGap            = errors.New("the link broke, and the source cannot go on from that point; raise its repl-backlog-size and client-output-buffer-limit")
 	errBrokenSnapshot = errors.New("its snapshot broke off, and its log says why; it may need a higher client-output-buffer-limit, " +
 		"and Valkey 9.1 can make no snapshot until you delete each hash whose HLEN is 0")
+	errUnknownCommand = errors.New("it does not know")
 	// errOtherHistory is final. A replica would drop its data, but Tallow's may be the newest that is left.
 	errOtherHistory = errors.New("it has restarted or failed over, and cannot go on from what Tallow has, which may be newer than its own data")
 )
@@ -62,14 +64,27 @@ func (l *link) ask(args ...string) (string, error) {
 		return "", err
 	}
 	line, err := l.in.line()
-	if refusal, refused := strings.CutPrefix(line, "-"); refused {
+	switch refusal, refused := strings.CutPrefix(line, "-"); {
+	case strings.HasPrefix(line, "-ERR unknown command"):
+		return "", fmt.Errorf("%w %s, which a replica needs", errUnknownCommand, args[0])
+	case refused:
 		return "", fmt.Errorf("it refuses %s, which a replica needs: %.200q", args[0], refusal)
 	}
 	return line, err
 }
 
+// askToSync sends PSYNC under the first of its names that the server knows.
+func (l *link) askToSync(names []string, history string, offset int64) (line string, err error) {
+	for _, name := range names {
+		if line, err = l.ask(name, cmp.Or(history, "?"), decimal(offset+1)); !errors.Is(err, errUnknownCommand) {
+			return line, err
+		}
+	}
+	return "", fmt.Errorf("%w; if it has PSYNC under another name, as a managed service may, give that in --from-psync", err)
+}
+
 // handshake asks for what follows an offset of a history, or for everything if that is empty.
-func (l *link) handshake(login *redis.Options, history string, offset int64) error {
+func (l *link) handshake(login *redis.Options, psyncNames []string, history string, offset int64) error {
 	if login.Password != "" {
 		if _, err := l.ask("AUTH", cmp.Or(login.Username, "default"), login.Password); err != nil {
 			return err
@@ -79,7 +94,7 @@ func (l *link) handshake(login *redis.Options, history string, offset int64) err
 	if _, err := l.ask("REPLCONF", "capa", "eof", "capa", "psync2"); err != nil {
 		return err
 	}
-	line, err := l.ask("PSYNC", cmp.Or(history, "?"), decimal(offset+1))
+	line, err := l.askToSync(psyncNames, history, offset)
 	switch words := strings.Fields(line); {
 	case err != nil:
 	case len(words) == 2 && words[0] == "+CONTINUE":
@@ -87,10 +102,23 @@ func (l *link) handshake(login *redis.Options, history string, offset int64) err
 	case len(words) == 3 && words[0] == "+FULLRESYNC":
 		l.history, l.full = words[1], true
 		l.offset, err = strconv.ParseInt(words[2], 10, 64)
+	case strings.HasPrefix(line, "$"):
+		err = l.peekAtSnapshot(line)
 	default:
 		err = fmt.Errorf("it answers PSYNC with %.80q", line)
 	}
 	return err
+}
+
+// peekAtSnapshot takes the link's history and offset from a snapshot that has come unannounced, and leaves it to be read again.
+// Valkey and Redis take a renamed PSYNC for the older SYNC, which ignores its arguments and sends a snapshot at once.
+func (l *link) peekAtSnapshot(header string) (err error) {
+	seen := bytes.NewBufferString(header + "\r\n")
+	if l.history, l.offset, err = rdb.ReadPosition(io.TeeReader(l.in, seen)); err != nil {
+		return fmt.Errorf("read the start of its snapshot: %w", err)
+	}
+	l.in, l.full = newWireReader(io.MultiReader(seen, l.in), 0), true
+	return nil
 }
 
 // endMark returns what follows a snapshot whose header does not give its size.
@@ -141,7 +169,7 @@ func (s *shard) dial(ctx context.Context, history string, offset int64) (*link, 
 	l.in = newWireReader(l, 0)
 	ctx, l.close = context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = l.conn.Close() })
-	if err := l.handshake(options, history, offset); err != nil {
+	if err := l.handshake(options, s.psyncNames, history, offset); err != nil {
 		l.close()
 		return nil, err
 	}

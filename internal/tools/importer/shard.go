@@ -34,6 +34,8 @@ type shard struct {
 	slots string
 	owns  *slotSet
 	lead  atomic.Pointer[time.Duration]
+	// psyncNames are those that PSYNC may have at the shard's servers.
+	psyncNames []string
 
 	batch *batch
 	holds *holds

@@ -167,23 +167,6 @@ func (s *source) survey(ctx context.Context, report *Report) (keys int64, err er
 	return keys, nil
 }
 
-// warnOfLibraries names the source's libraries of functions, which are never copied.
-func (s *source) warnOfLibraries(ctx context.Context, report *Report) {
-	masters := s.masters
-	if successor := s.successor.Load(); successor != nil {
-		masters = []*redis.Client{successor}
-	}
-	for _, master := range masters {
-		libraries, err := master.FunctionList(ctx, redis.FunctionListQuery{}).Result()
-		if err != nil && !redis.HasErrorPrefix(err, "unknown command") {
-			report.warn(fmt.Sprintf("function libraries are not copied, and %s did not say whether it has any: %v", master.Options().Addr, err))
-		}
-		for _, library := range libraries {
-			report.warn(fmt.Sprintf("function library %q was not copied; load its code with FUNCTION LOAD", library.Name))
-		}
-	}
-}
-
 // eachGroup works on several groups of the source's key names at a time.
 func (s *source) eachGroup(ctx context.Context, work func(context.Context, []string) error) error {
 	ctx, stop := context.WithCancelCause(ctx)

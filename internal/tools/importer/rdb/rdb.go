@@ -78,6 +78,22 @@ func OpenDump(payload string) (*Reader, string, error) {
 	return r, r.value.typeName, r.err
 }
 
+// ReadPosition returns the replication ID and offset at which a snapshot was taken. It reads no further than those.
+func ReadPosition(in io.Reader) (history string, offset int64, err error) {
+	r := NewReader(in)
+	for r.byte() == opAux {
+		switch name, value := r.text(), r.text(); {
+		case name == "repl-id":
+			history = value
+		case name == "repl-offset" && history != "" && r.err == nil:
+			offset, err = strconv.ParseInt(value, 10, 64)
+			return history, offset, err
+		}
+	}
+	r.fail(errors.New("the snapshot does not say at which point of the replication it was taken"))
+	return "", 0, r.err
+}
+
 // Next returns the next key, or io.EOF once the whole snapshot has passed its checksum. Call Elements before Next again.
 func (r *Reader) Next() (Key, error) {
 	var expiresAt int64
