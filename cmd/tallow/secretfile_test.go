@@ -15,7 +15,7 @@ func TestAFileOfSecretsGivesNoneThatItsWriterDidNotMean(t *testing.T) {
 		"# the secret\nold\n":            "looks like a comment",
 		"\xff\xfeo\x00k\x00\r\x00\n\x00": "save it as UTF-8",
 		"o\x00k\x00\n\x00":               "save it as UTF-8",
-		"old\rnew\r":                     "not printable",
+		"old\rnew\r":                     "not printable; save it as UTF-8, not UTF-16, with LF or CRLF",
 		"one\ntwo\nthree":                "at most 2",
 	} {
 		file := filepath.Join(t.TempDir(), "secret")

@@ -45,7 +45,7 @@ func readSecrets(file localPath, most int) (secrets []string, err error) {
 	// A comment, or the zero byte after a line of UTF-16, would be a second secret that anyone can guess.
 	switch {
 	case slices.ContainsFunc(secrets, isUnprintable):
-		return nil, fmt.Errorf("%q holds characters that are not printable; save it as UTF-8, and not as UTF-16", file)
+		return nil, fmt.Errorf("%q holds characters that are not printable; save it as UTF-8, not UTF-16, with LF or CRLF between lines", file)
 	case len(secrets) > 1 && slices.ContainsFunc(secrets, isComment):
 		return nil, fmt.Errorf("%q has a line that looks like a comment; remove that, since each line counts as a secret", file)
 	case len(secrets) == 0 || len(secrets) > most:

@@ -12,15 +12,20 @@ import (
 
 // LoadCertificate reads a PEM certificate and its key.
 func LoadCertificate(certificateFile, keyFile string) (certificate tls.Certificate, err error) {
-	chain, _, chainErr := readPEM(certificateFile)
+	chain, certificates, chainErr := readPEM(certificateFile)
 	key, _, keyErr := readPEM(keyFile)
 	if err = errors.Join(chainErr, keyErr); err == nil {
 		certificate, err = tls.X509KeyPair(chain, key)
 	}
-	if err != nil {
-		return certificate, fmt.Errorf("load TLS certificate %q with key %q: %w", certificateFile, keyFile, err)
+	switch {
+	case err == nil:
+		return certificate, nil
+	case bytes.Contains(key, []byte("BEGIN ENCRYPTED")), bytes.Contains(key, []byte("Proc-Type: 4,ENCRYPTED")):
+		err = fmt.Errorf("%w; the key has a passphrase, which `openssl pkey` removes", err)
+	case len(certificates) > 1 && certificates[0].IsCA:
+		err = fmt.Errorf("%w; the chain starts with an authority, and must start with the key's own certificate", err)
 	}
-	return certificate, nil
+	return certificate, fmt.Errorf("load TLS certificate %q with key %q: %w", certificateFile, keyFile, err)
 }
 
 // LoadAuthority reads the PEM certificates of the authorities to trust.
@@ -47,6 +52,9 @@ func readPEM(file string) (text []byte, certificates []*x509.Certificate, err er
 	}
 	text = bytes.ReplaceAll(text, []byte("\ufeff"), nil) // each file of a bundle may bring a byte-order mark
 	unread := bytes.Count(text, []byte("-----BEGIN"))
+	if unread == 0 && bytes.IndexByte(text, 0) >= 0 {
+		return nil, nil, fmt.Errorf("%q is not PEM text; convert DER or PKCS #12 with openssl, and save UTF-16 as UTF-8", file)
+	}
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		unread--
 		if block.Type == "TRUSTED CERTIFICATE" {

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"crypto/x509"
+	"encoding/pem"
 	"os"
 	"path/filepath"
 	"strings"
@@ -52,5 +53,20 @@ func TestBundleIsReadWholeOrRefused(t *testing.T) {
 	}
 	if _, err := LoadCertificate(save("\ufeff"+newer), save("\ufeff"+read(renewed.Key))); err != nil {
 		t.Error(err)
+	}
+
+	key := read(renewed.Key)
+	locked := func(block pem.Block) string { return string(pem.EncodeToMemory(&block)) }
+	binary, _ := pem.Decode([]byte(newer))
+	for _, c := range []struct{ chain, key, cause string }{
+		{strings.Join(strings.Split(newer, ""), "\x00"), key, "save UTF-16 as UTF-8"},
+		{string(binary.Bytes), key, "convert DER"},
+		{newer, locked(pem.Block{Type: "ENCRYPTED PRIVATE KEY", Bytes: []byte{1}}), "passphrase"},
+		{newer, locked(pem.Block{Type: "EC PRIVATE KEY", Headers: map[string]string{"Proc-Type": "4,ENCRYPTED"}, Bytes: []byte{1}}), "passphrase"},
+		{older + newer, key, "starts with an authority"},
+	} {
+		if _, err := LoadCertificate(save(c.chain), save(c.key)); err == nil || !strings.Contains(err.Error(), c.cause) {
+			t.Errorf("the refusal is %v, which lacks %q", err, c.cause)
+		}
 	}
 }
