@@ -87,6 +87,7 @@ func TestRandomCommandsMatchValkey(t *testing.T) {
 		g := newGenerator(seed, population, func(spec *command.Spec) bool {
 			return !spec.Is(command.Extension) && spec.Name != "object" && spec.Name != "memory"
 		})
+		g.isForValkey = true
 		for range *stepsFlag {
 			switch {
 			case g.chance(12):

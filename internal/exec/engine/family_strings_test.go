@@ -1,6 +1,12 @@
 package engine_test
 
-import "strconv"
+import (
+	"strconv"
+	"strings"
+	"testing"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
 
 func init() {
 	addType(typeCases{
@@ -21,6 +27,7 @@ func init() {
 		"getdel":      "{t}text",
 		"getex":       "{t}text EX 100",
 		"delifeq":     "{t}text TEXT",
+		"delex":       "{t}text IFEQ TEXT",
 		"mget":        "KEYS",
 		"mset":        "SETTINGS",
 		"msetnx":      "SETTINGS",
@@ -60,5 +67,22 @@ func (g *commandMaker) onString() []string {
 		return g.repeat(words(g.pick("mget", "del", "exists")), func() string { return "{t}x" + g.member() })
 	default:
 		return words("get", k)
+	}
+}
+
+// The Valkey that the other tests compare with lacks IFNE and DELEX. These are the replies of Valkey 9.2.
+func TestComparisonsOfValkey92(t *testing.T) {
+	n := newSteppingNodeAt(t, clustermap.Level6)
+	for _, step := range [][2]string{
+		{"DELEX k IFEQ a", ":0"}, {"DELEX k IFNE a", ":0"},
+		{"SET k a IFNE a", "+OK"}, {"SET k b IFNE a", "_"}, {"SET k b IFNE a GET", "\"a\""}, {"GET k", "\"a\""},
+		{"SET k b IFNE aa GET EX 100", "\"a\""}, {"TTL k", ":100"}, {"SET k c ifne GET KEEPTTL", "+OK"}, {"TTL k", ":100"},
+		{"DELEX k IFEQ a", ":0"}, {"DELEX k IFNE c", ":0"}, {"DELEX k ifeq c", ":1"}, {"EXISTS k", ":0"},
+		{"SET k a", "+OK"}, {"DELEX k IFNE b", ":1"}, {"EXISTS k", ":0"},
+		{"SET k a IFNE b NX", "-ERR syntax"}, {"SET k a XX IFNE b", "-ERR syntax"}, {"SET k a IFEQ b IFNE b", "-ERR syntax"},
+		{"SET k a IFNE b IFNE b", "-ERR syntax"}, {"SET k a IFNE", "-ERR syntax"}, {"DELEX k NX a", "-ERR syntax"},
+		{"RPUSH k a", ":1"}, {"SET k a IFNE b", "-WRONGTYPE"}, {"DELEX k IFNE b", "-WRONGTYPE"}, {"LLEN k", ":1"},
+	} {
+		n.expectOf(step[1], strings.Fields(step[0])...)
 	}
 }

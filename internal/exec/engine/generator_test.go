@@ -17,6 +17,8 @@ type generator struct {
 	// population is how many members the collections draw from.
 	population int
 	spec       *command.Spec
+	// isForValkey leaves out what Tallow has taken from Valkey 9.2, since the tests compare with 9.1.
+	isForValkey bool
 }
 
 func newGenerator(seed uint64, population int, include func(*command.Spec) bool) *generator {
@@ -188,6 +190,14 @@ func countOf(words []string, word string) int {
 
 // command returns a random command, which now and then is damaged on purpose.
 func (g *generator) command() []string {
+	for {
+		if args := g.anyCommand(); !g.isForValkey || args[0] != "delex" && !slices.Contains(args, "IFNE") {
+			return args
+		}
+	}
+}
+
+func (g *generator) anyCommand() []string {
 	g.spec = g.specs[g.IntN(len(g.specs))]
 	words := g.expand(g.spec.Syntax)
 	args := []string{g.spec.Name}

@@ -60,3 +60,12 @@ func TestRefusedResendStopsLaterWritesFromLevel6(t *testing.T) {
 		n.expect("LLEN {k}jobs", pushed)
 	}
 }
+
+func TestSetKnowsIfneFromLevel6(t *testing.T) {
+	for level, exists := range map[clustermap.Level]string{clustermap.Level5: ":0", clustermap.Level6: ":2"} {
+		n := newSteppingNodeAt(t, level)
+		n.applyLine("SET {k}a 1 IFNE 2")
+		n.applyLine("EVAL redis.pcall('set',KEYS[1],1,'ifne',2) 1 {k}b")
+		n.expect("EXISTS {k}a {k}b", exists)
+	}
+}

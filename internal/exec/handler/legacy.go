@@ -24,6 +24,8 @@ const (
 	sinceFillsKeepLiveKeys = clustermap.Level5
 	// A script's PUBLISH does not ask how many subscribers there are.
 	sinceScriptsCountReach = clustermap.Level5
+	// IFNE is a syntax error in SET.
+	sinceIfDifferent = clustermap.Level6
 )
 
 // isOld reports whether the call follows release 0.1, even in the texts of errors, since a request ID may have stored one.

@@ -9,7 +9,9 @@ import (
 // stringOptions holds the options that SET, GETEX, MSETEX, HSETEX and HGETEX draw from.
 type stringOptions struct {
 	ifAbsent, ifPresent, get, keepExpiry, persist bool
-	// expectedAt and momentAt are the positions of the values of IFEQ and of EX or its like, or 0.
+	// ifDifferent says that the comparison is IFNE.
+	ifDifferent bool
+	// expectedAt and momentAt are the positions of the values of IFEQ or IFNE and of EX or its like, or 0.
 	expectedAt, momentAt int
 	unit                 timeUnit
 	// onFields is "fnx", "fxx" or empty.
@@ -48,9 +50,10 @@ func (c *run) parseStringOptions(i int, allowed ...string) (options stringOption
 			choose(&lifetime, word)
 		case "fnx", "fxx":
 			choose(&options.onFields, word)
-		case "ifeq":
+		case "ifeq", "ifne":
 			i++
-			c.require(i < len(c.args) && condition == "", errSyntax)
+			options.ifDifferent = word == "ifne"
+			c.require(i < len(c.args) && condition == "" && (!options.ifDifferent || c.Level() >= sinceIfDifferent), errSyntax)
 			condition, options.expectedAt = word, i
 		default:
 			choose(&condition, word)

@@ -21,7 +21,8 @@ func init() {
 		"mset":     multiSet,
 		"msetnx":   multiSetIfAbsent,
 		"msetex":   multiSetExpiring,
-		"delifeq":  deleteIfEqual,
+		"delifeq":  func(c *run) { deleteIf(c, true, c.args[2]) },
+		"delex":    deleteByComparison,
 		"strlen":   lengthOf(values.TypeString),
 		"append":   appendString,
 		"getrange": getRange,
@@ -97,7 +98,7 @@ func (c *run) putString(key *values.Key, value []byte, expiry newExpiry) {
 }
 
 func set(c *run) {
-	options := c.parseStringOptions(3, "nx", "xx", "ifeq", "get", "keepttl")
+	options := c.parseStringOptions(3, "nx", "xx", "ifeq", "ifne", "get", "keepttl")
 	expiry := c.expiryOf(options)
 	kind := anyType
 	if options.get || options.expectedAt != 0 {
@@ -109,7 +110,7 @@ func set(c *run) {
 	}
 	applies := options.allows(key)
 	if options.expectedAt != 0 {
-		applies = holds(key, c.args[options.expectedAt])
+		applies = holds(key, c.args[options.expectedAt]) != options.ifDifferent
 	}
 	switch {
 	case options.get:
@@ -181,9 +182,16 @@ func multiSetExpiring(c *run) {
 	}
 }
 
-func deleteIfEqual(c *run) {
+func deleteByComparison(c *run) {
+	if isEqual := c.is(2, "ifeq"); c.require(isEqual || c.is(2, "ifne"), errSyntax) {
+		deleteIf(c, isEqual, c.args[3])
+	}
+}
+
+// deleteIf deletes a string that equals a value, or else one that differs from it.
+func deleteIf(c *run, isEqual bool, value []byte) {
 	if key, ok := c.key(1, values.TypeString); ok {
-		c.boolean(holds(key, c.args[2]) && key.Delete())
+		c.boolean(exists(key) && holds(key, value) == isEqual && key.Delete())
 	}
 }
 

@@ -57,6 +57,17 @@ func TestTallowsOwnCommands(t *testing.T) {
 	}
 }
 
+// No rule can name DELEX while release 0.4 may read it, so whoever is denied DEL must not get it by a category.
+func TestDelexGoesWithDel(t *testing.T) {
+	for rules, allowed := range map[string]bool{"+del": true, "+@all": true, "+@write": true, "+@all -del": false, "+@write -del": false, "+@string": false} {
+		user, cmd := newUser(t, strings.Fields("~* "+rules)...), parse("delex", "k", "ifne", "v")
+		direct, inScript := user.Check(cmd) == nil, acl.ReadRestrictions(restrictionsOf(newUser(t, "~*", "+@all", "-get"), user)).Check(cmd, nil) == nil
+		if direct != allowed || inScript != allowed {
+			t.Errorf("%s: allowed is %t, and in a script %t", rules, direct, inScript)
+		}
+	}
+}
+
 func restrictionsOf(users ...*acl.User) []byte {
 	script := parse("eval", "", "0")
 	for _, user := range users {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -14,13 +15,14 @@ type Permissions struct {
 	selectors []selector
 }
 
-// standIns has, for some of Tallow's own commands, the command of Valkey's whose rules they follow.
+// standIns has, for some of Tallow's own commands and those that release 0.4 can't read in a rule, the command whose rules they follow.
 var standIns = map[*command.Spec]*command.Command{
 	Named("watchtoken").Spec:  Named("watch"),
 	Named("ifunchanged").Spec: Named("watch"),
 	Named("shelve").Spec:      Named("script", "flush"),
 	Named("swapcatalog").Spec: Named("function", "restore"),
 	Named("catalog").Spec:     Named("function", "dump"),
+	Named("delex").Spec:       Named("del"),
 	Named("shelved").Spec:     Named("script", "show"),
 }
 
@@ -89,7 +91,7 @@ func (p *Permissions) ReadsAllKeys() bool {
 // check gives the reason of the selector that came closest.
 func (p *Permissions) check(cmd *command.Command, granted bool, m *Meter) *Denial {
 	judged := cmd
-	if cmd.Spec.Is(command.Extension) {
+	if cmd.Spec.Is(command.Extension) || cmd.Spec.Level > clustermap.Level5 {
 		if granted = granted || isCarrier(cmd.Spec) && cmd.Spec != dropReplySpec; standIns[cmd.Spec] != nil {
 			judged = standIns[cmd.Spec]
 		}

@@ -26,7 +26,7 @@ var groupCategories = map[string]string{"generic": "keyspace", "sorted-set": "so
 
 var extraMembers = map[string]map[string]bool{
 	"fast": setOf(`unlink exists touch type renamenx expire pexpire expireat pexpireat persist ttl pttl expiretime pexpiretime dbsize move swapdb
-		get setnx getset getdel getex delifeq mget append strlen incr decr incrby decrby incrbyfloat getbit bitfield_ro pfadd
+		get setnx getset getdel getex delifeq delex mget append strlen incr decr incrby decrby incrbyfloat getbit bitfield_ro pfadd
 		hset hmset hsetnx hget hmget hgetdel hdel hexists hlen hstrlen hincrby hincrbyfloat
 		hexpire hpexpire hexpireat hpexpireat hpersist httl hpttl hexpiretime hpexpiretime hgetex hsetex
 		lpush rpush lpushx rpushx lpop rpop llen sadd srem smove spop scard sismember smismember

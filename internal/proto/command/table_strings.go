@@ -1,12 +1,14 @@
 package command
 
+import "lanternfall.example/tallow/internal/proto/clustermap"
+
 var stringFamily = family{
 	title: "Strings", group: "string",
 	rows: []row{
 		{40, "get", level0, 2, Read, oneKey, AllElements, LoadValue, NoMerge,
 			"key", "O(1)", "Returns a string."},
 		{41, "set", level0, -3, grow | OptionsSetExpiry | OptionReturnsData, oneKey, AllElements, LoadHeader, NoMerge,
-			"key value [NX|XX|IFEQ old] [GET] [EX seconds|PX milliseconds|EXAT unix-seconds|PXAT unix-milliseconds|KEEPTTL]", "O(1)", "Sets a string, replacing a value of any type."},
+			"key value [NX|XX|IFEQ old|IFNE old] [GET] [EX seconds|PX milliseconds|EXAT unix-seconds|PXAT unix-milliseconds|KEEPTTL]", "O(1)", "Sets a string, replacing a value of any type."},
 		{42, "setnx", level0, 3, grow, oneKey, NoElements, LoadHeader, NoMerge,
 			"key value", "O(1)", "Old name for SET with NX."},
 		{43, "setex", level0, 4, grow | SetsExpiry, oneKey, NoElements, LoadHeader, NoMerge,
@@ -21,6 +23,8 @@ var stringFamily = family{
 			"key [EX seconds|PX milliseconds|EXAT unix-seconds|PXAT unix-milliseconds|PERSIST]", "O(1)", "Returns a string and changes its expiry."},
 		{48, "delifeq", level0, 3, Write | OnlyDeletes, oneKey, AllElements, LoadValue, NoMerge,
 			"key value", "O(1)", "Deletes a string if it equals a value."},
+		{64, "delex", clustermap.Level6, 4, Write | OnlyDeletes, oneKey, AllElements, LoadValue, NoMerge,
+			"key IFEQ|IFNE value", "O(1)", "Deletes a string if it equals a value, or if it differs."},
 		{49, "mget", level0, -2, Read, allKeys, AllElements, LoadValue, MergeValues,
 			"key [key ...]", "O(1) per key", "Returns several strings."},
 		{50, "mset", level0, -3, grow, keysAndValue, NoElements, LoadHeader, MergeOK,
