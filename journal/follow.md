@@ -66,3 +66,21 @@ The board's primary in Tallow was killed before the cutover. `tallow bench verif
 
 With a board of 5 million and 4 million keys, on a crowded machine, the cutover also took 3.1 s. Copying and verifying took 10 minutes, and an export made 8,000 keys a second.
 A source that is at its limit sends its snapshot and its pages very slowly, so start outside the peak.
+
+## A source that renames PSYNC
+
+`--from-psync` lists its other names, since each server may have its own. A name is tried only if the server calls the one before unknown.
+
+**Wrong guess:** that sending the new name was all it took. Valkey tells `PSYNC` from `SYNC` by the word that the client sent. Under any other name it sends a snapshot at once, with no replication ID and no offset, and the audit needs both.
+
+| option | verdict |
+| --- | --- |
+| Find the offset by publishing a marker | It changes what subscribers see, and a cluster does not replicate `PUBLISH` |
+| Take it from `INFO` | Under writes, that is not the snapshot's instant |
+| Read `repl-id` and `repl-offset` from the snapshot's first bytes | Chosen. They are of the same instant as the data |
+
+Such a server never goes on from an offset, so a dropped link costs a new copy, and the fifth ends the import. `TestFollowsASourceThatRenamesPSYNC` plays a game through one. Three masters of Valkey 9.2.2, each with its own name, were followed once by hand. No managed service has been tried.
+
+## What stays behind
+
+The report named other databases, keys that Tallow can't hold, and function libraries. It was silent on users, cached scripts and modules, and on libraries if `FUNCTION` was hidden. `leftovers.go` now names those. The source's settings are not compared.

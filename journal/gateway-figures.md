@@ -16,4 +16,4 @@ That request also decides `/readyz`: a gateway is ready while some node has take
 
 **Metrics** of a gateway have their own prefix. With the nodes' names, every sum in the dashboard and the alerts would have counted its requests twice.
 
-**Not built:** a log of slow waits with their causes. `serve` already knows why it holds a request (`obstacle`), so a request could keep that with the time at which it was logged. Telling the disk from replication needs the times of the commit's stages.
+The log of slow waits, with their causes, came later: see [stages](stages.md).

@@ -26,3 +26,9 @@ StackExchange.Redis subscribes to `__Booksleeve_MasterChanged` at every node. Lo
 - Lettuce has no `MULTI` in cluster mode, and phpredis no raw command in a block. Both can route `ONCE` by a key of the caller's choice, so their recipes use that.
 - Jedis has no cluster transaction either, but lends the connection of a slot.
 - **Wrong guess.** GLIDE's check of the topology, set to every second, should have found the new primary. It was still sending to the silent one after 30 s, for a reason that was not traced. A new client takes 2 s.
+
+## A trial from the README alone
+
+A reader who had not seen the code followed the README to the Jedis recipe, and ran it on `tallow dev` with eight writers. Jedis 8.1.0 was built from source, without its token login and its failover between databases.
+The board's primary was killed in each of three runs. All 72,255 updates counted once, through 39 retries, and the longest waits were 127, 74 and 126 ms. C# was not tried again, for want of its packages.
+The page did not say which ports are the nodes' under `tallow dev`, show an ID being made, or lead to `tallow locate`.
