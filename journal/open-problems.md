@@ -72,11 +72,12 @@ Two rules that a change can break without any compiler error: every path that wr
 
 | what | where to start |
 | --- | --- |
-| A log of slow waits, with their causes | [Gateways' figures](gateway-figures.md) |
-| `SET IFNE`, `DELEX`, `INCREX`, `XACKDEL` and `XDELEX`. An import ends at the last three | `proto/command`, `tools/importer/replay.go` |
-| An import from an RDB file, or from a managed source that renames `PSYNC` | `tools/importer/link.go`; `rdb` already reads the format |
+| `INCREX`, `XACKDEL` and `XDELEX` | `proto/command`, as `DELEX` was added. An import already follows them from Valkey 9.2 |
+| An import that follows every write. It ends at a hexadecimal score, and at Redis 8.8's `XACKDEL`, `XDELEX`, `XNACK`, `KEEPREF`, `ACKED`, `IDMP`, `BITOP DIFF`, `AGGREGATE COUNT` and blank bounds | `tools/importer/replay.go`; `recopy.go` can fetch a result whole |
+| An import from an RDB file | `tools/importer/shard.go`; `rdb` already reads the format |
 | A command that returns once deleted data has left every disk | The log's retained segments, and a compaction of everything (`records/reclaim.go`) |
-| Copies and audits that read large sequential pieces, and a restore that is spread over the nodes | They read 8 KB at a time, and a restore passes through one process |
+
+Those are what studios still lack. Operators also want copies and audits that read more than 8 KB at a time, and a restore that is spread over the nodes.
 
 ## Fixes that are designed, and not built
 
