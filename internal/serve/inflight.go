@@ -81,7 +81,7 @@ func (in *inflight) abandon() {
 	r := in.replica
 	r.cancelRunning()
 	for len(in.offers) > 0 {
-		if o := in.offers[0]; r.lead == nil && o.isOwn() && r.host.isPatient(o.pending) {
+		if o := in.offers[0]; r.lead == nil && o.isOwn() && !r.host.isOutOfTime(o) {
 			in.makeStray(o)
 		} else {
 			in.giveUpOffer(o)

@@ -237,13 +237,18 @@ func (r *partition) tickOffers() {
 		case !h.Machine.Blocks(r.id).Has(o.lock) && r.running == nil: // a restore has dropped it
 			in.giveUpOffer(o)
 		case !works:
-			if !r.host.isPatient(o.pending) && (o.Abandoned.Load() || o.HasExpired() || h.now-o.started >= h.tuning.Hold) {
+			if h.isOutOfTime(o) {
 				in.giveUpOffer(o)
 			}
 		case r.running == nil && r.lead.openPop(o.lock).verdictAt <= r.Applied():
 			r.awaitOwner(o)
 		}
 	}
+}
+
+// isOutOfTime reports whether an offer's client can wait no longer to learn its fate.
+func (h *Host) isOutOfTime(o *offer) bool {
+	return !h.isPatient(o.pending) && (o.Abandoned.Load() || o.HasExpired() || h.now-o.started >= h.tuning.Hold)
 }
 
 // awaitOwner gives up on a gateway that does not answer. No verdict is logged in a handover, so that can't wait for turns either.

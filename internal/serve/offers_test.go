@@ -281,23 +281,49 @@ func TestOpenBugSilentGatewayLosesItsJobIfItsPrimaryDiesAndABackupRestarts(t *te
 	knownbug.Expect(t, "Q2", p.lossOfAJob("no replica was told of a release"))
 }
 
+// The node can't keep such a client waiting, and its withdrawal can't get out.
+func TestOpenBugCutOffNodeLosesTheJobOfAnImpatientClient(t *testing.T) {
+	p := newSuccessor()
+	p.missesReleases = true
+	p.backup.HearReleases(false)
+	take := p.take()
+	take.Removes = true
+	take.Impatient.Store(true)
+	p.expectEnded(t)
+	p.r.host.pass(p.r.host.tuning.Hold)
+	p.r.tickOffers()
+	p.backup.HearReleases(true)
+	p.succeed(true)
+	var symptom error
+	if take.Outcome == call.Unknown {
+		symptom = p.lossOfAJob("its client has had UNKNOWN")
+	}
+	knownbug.Expect(t, "Q2", symptom)
+}
+
 // The backup has heard of the release, but its answer is lost. So the next primary may run the pop.
 func TestCutOffNodeWhoseCopyIsReplacedAsksWhetherItsPopHasRun(t *testing.T) {
 	for name, c := range map[string]struct {
-		then func(h *Host, take *call.Request, answer func(twophase.Outcome))
-		want call.Outcome
+		then        func(h *Host, take *call.Request, answer func(twophase.Outcome))
+		want        call.Outcome
+		isImpatient bool
 	}{
-		"it has":          {func(_ *Host, _ *call.Request, answer func(twophase.Outcome)) { answer(twophase.Ended) }, call.Done},
-		"it is withdrawn": {func(_ *Host, _ *call.Request, answer func(twophase.Outcome)) { answer(twophase.Done) }, call.Unknown},
+		"it has":          {func(_ *Host, _ *call.Request, answer func(twophase.Outcome)) { answer(twophase.Ended) }, call.Done, false},
+		"it is withdrawn": {func(_ *Host, _ *call.Request, answer func(twophase.Outcome)) { answer(twophase.Done) }, call.Unknown, false},
 		"the client leaves": {func(h *Host, take *call.Request, answer func(twophase.Outcome)) {
 			take.Abandoned.Store(true)
 			h.tickStrays()
 			answer(twophase.Ended)
-		}, call.Unknown},
+		}, call.Unknown, false},
 		"nobody answers": {func(h *Host, _ *call.Request, _ func(twophase.Outcome)) {
 			h.pass(longestDoubt)
 			h.tickStrays()
-		}, call.Unknown},
+		}, call.Unknown, false},
+		"an impatient client has time left": {func(_ *Host, _ *call.Request, answer func(twophase.Outcome)) { answer(twophase.Ended) }, call.Done, true},
+		"an impatient client's time ends": {func(h *Host, _ *call.Request, _ func(twophase.Outcome)) {
+			h.pass(h.tuning.Hold)
+			h.tickStrays()
+		}, call.Unknown, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newSuccessor()
@@ -312,6 +338,7 @@ func TestCutOffNodeWhoseCopyIsReplacedAsksWhetherItsPopHasRun(t *testing.T) {
 			}}
 			p.expectEnded(t)
 			take.Reply.Body = []byte("+job\r\n")
+			take.Impatient.Store(c.isImpatient)
 			p.r.Interrupt(replica.EpochEnded)
 			p.r.Interrupt(replica.CopyLost)
 			p.r.Close()

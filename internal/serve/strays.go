@@ -29,7 +29,7 @@ func (in *inflight) makeStray(o *offer) {
 }
 
 func (h *Host) tickStrays() {
-	h.endStrays(call.Unknown, func(o *offer) bool { return !h.isPatient(o.pending) })
+	h.endStrays(call.Unknown, h.isOutOfTime)
 }
 
 func (h *Host) endStrays(outcome call.Outcome, ends func(*offer) bool) {

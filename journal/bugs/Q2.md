@@ -78,6 +78,23 @@ It is written only when the primary gives the verdict, so a pop that its node co
 **Tests.** `TestCutOffNodeWhoseCopyIsReplacedAsksWhetherItsPopHasRun` and `TestLateWithdrawalLearnsWhetherANodesPopWasRunWithoutIt`.
 Real processes were tried with a build that dropped the backups' answers on demand. A cut and a move lost the job of a `BLPOP` and of an `LPOP` without the fix, and neither with it, nor did a pause.
 
+### An impatient client
+
+A client is impatient if its pipeline has a plain update, or a pop that has already returned something. It would repeat the first and drop the second if it gave up, so its pops wait 4 s at most.
+
+**How it showed.** On real processes, 48 connections sent pipelines of one to three pops to a primary, for 16 lists. The primary went deaf, was cut off 20 ms later, and was replaced. Others then read the lists.
+
+| the cut | jobs lost | jobs delivered twice |
+| --- | --- | --- |
+| About 3.5 s, with the fix above | 2 to 6, in four cuts of five | 0 |
+| The same, with the fix below | 0 in twelve cuts, two of them with a restart of the next primary | 0 |
+| 6 to 8 s, with or without a new replica | 4 to 7, in three cuts of seven | not counted in those three |
+
+**Cause and fix.** A node that lost its copy asked only about the pops of patient clients, and gave up the others at once, though they had time left. Now one rule ends a held reply, with or without a copy (`isOutOfTime`). The test has two more cases.
+
+**Still open** (`TestOpenBugCutOffNodeLosesTheJobOfAnImpatientClient`). If the cut outlasts that time, the client gets `UNKNOWN`, and the withdrawal can't reach the next primary. That runs the pop once another request has waited a second for its key.
+The node may not deliver the reply, since the backups may never have heard of it. To wait on would save this job, and cost the pipeline's others if the client then timed out. A pop that is sent alone is never impatient.
+
 ## Second reader
 
 **The first proof holds, for one element of a key.** A server that releases one reply at a time loses no more. The other seven are the price of releasing a stack together, so "no server can save" them was too wide.
