@@ -162,7 +162,10 @@ type seasonEvent struct {
 	acknowledged time.Time
 }
 
-func startSeason(first *region) *season {
+// These are a server's pauses between events. A test that ends its source wants many of them under way at that moment.
+const calmSeason, busySeason = 10 * time.Millisecond, 2 * time.Millisecond
+
+func startSeason(first *region, pause time.Duration) *season {
 	s := &season{t: first.t}
 	s.region.Store(first.client)
 	for server := range s.servers {
@@ -172,7 +175,7 @@ func startSeason(first *region) *season {
 				s.send(server, number, id)
 				s.servers[server] = append(s.servers[server], seasonEvent{id, time.Now()})
 				s.played.Add(1)
-				time.Sleep(10 * time.Millisecond)
+				time.Sleep(pause)
 			}
 		})
 	}
@@ -246,7 +249,7 @@ func (s *season) expectExact(r *region) {
 
 func TestStandbyKeepsUpThroughFaultsOnBothSides(t *testing.T) {
 	source, standby := startRegions(t, 5, 4)
-	s := startSeason(source)
+	s := startSeason(source, calmSeason)
 	standby.follow(source)
 	standby.expectRefusal("is a standby")
 	for _, r := range []*region{source, standby} {
@@ -266,7 +269,7 @@ func TestStandbyKeepsUpThroughFaultsOnBothSides(t *testing.T) {
 
 func TestStandbyOutlastsACutLink(t *testing.T) {
 	source, standby := startRegions(t, 4, 3)
-	s := startSeason(source)
+	s := startSeason(source, calmSeason)
 	s.awaitPlay(source)
 	source.awaitTrimmed() // so that a move's newcomer starts from a snapshot
 	standby.follow(source)
@@ -324,7 +327,7 @@ func (r *region) awaitTrimmed() {
 
 func TestResendsCountOnceAfterTheSourceIsLost(t *testing.T) {
 	source, standby := startRegions(t, 3, 3)
-	s := startSeason(source)
+	s := startSeason(source, busySeason)
 	standby.follow(source)
 	s.awaitPlay(source)
 	standby.awaitInstant()
@@ -369,7 +372,7 @@ func TestResendsCountOnceAfterTheSourceIsLost(t *testing.T) {
 func TestSwitchThereAndBackLosesAndCopiesNothing(t *testing.T) {
 	certificate := testcluster.NewCertificate(t)
 	from, to := startRegions(t, 3, 3, "TALLOW_CLUSTER_TLS_CERT="+certificate.Cert, "TALLOW_CLUSTER_TLS_KEY="+certificate.Key, "TALLOW_CLUSTER_TLS_CA="+certificate.CA)
-	s := startSeason(from)
+	s := startSeason(from, busySeason)
 	to.follow(from)
 	to.expectSameData(from)
 	before := from.bases() + to.bases()

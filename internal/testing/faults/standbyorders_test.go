@@ -2,12 +2,14 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/repl/peer"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/tools/admin"
@@ -67,7 +69,15 @@ func TestWrongOrdersLoseNothingAndAnInterruptedSwitchResumes(t *testing.T) {
 	west.follow(east)
 	for _, at := range append(slices.Clone(west.Nodes), west.AddGateway()) {
 		for _, command := range [][]string{{"SCAN", "0"}, {"SCRIPT", "LOAD", "return 1"}, {"SCRIPT", "FLUSH"}} {
-			west.awaitRefusal(at, "is a standby", command...)
+			testcluster.Eventually(t, func() error { // a process that has yet to hear of the role gives another error
+				reply, err := ask(at, testcluster.Patience, command...)
+				if err == nil && reply.Kind != resp.Error {
+					t.Fatalf("%s has served %q, with %s", at.Name, command, reply)
+				} else if text := string(reply.Bytes); !strings.HasPrefix(text, "CLUSTERDOWN") || !strings.Contains(text, "is a standby") {
+					return fmt.Errorf("%s answers %q with %s (%v)", at.Name, command, reply, err) //nolint:errorlint // It may be nil.
+				}
+				return nil
+			})
 		}
 	}
 	east.expectError(`its role is "follows"`, "standby", "follow", west.ControllerList())
