@@ -133,3 +133,18 @@ Three tests changed by themselves:
 | `TestUsersOutliveEveryProcessAndTheControllersFolders` | A change of users lost the controllers' leader, and rightly got `UNKNOWN` |
 | `TestSettingsThatOverflowStayRefused` | A server that is short of buffers counts its own pause as its client's stall, and closes the connection |
 | `TestRunThatFoundNoLeaderAcceptsNoLossForTheNext` | The dry run found no leader, and took a controller for cut off. Inferred: the stall used up its wait for an election |
+
+## A second reading of those, and of the standby's tests
+
+| test | verdict |
+| --- | --- |
+| Plain writes get 4 s in `testcluster` and the gateway's harness | As strict, but for speed. The gateway's tests that need a timeout to fire set their own. `TestPlainWriteIsRefusedInTimeDuringALongFailover` pins the shipped 1.5 s from both sides, and the pops' faults, moves and upgrades keep the defaults |
+| `SteadyPrimaries` | As strict. No assertion changed, and none of those tests is about suspicion |
+| `TestAcrossSlots` | With 90 s, its contended pivot no longer shows [that deadlock](bugs/deadlock-at-an-unlocked-pivot.md). `TestCrossingBlocksWaitForFewCommits` does: without reservations it fails at 289 commits |
+| The scene `doubt`, and the idle cluster client | Stricter, and as strict. Both now reach the scene that they name |
+| The expected failure of a node whose copy is replaced | Stricter: it is now an assertion. But it had only a patient client, and so missed [a loss](bugs/Q2.md#an-impatient-client) |
+| The orders to follow, in `failover` and `faults` | Stricter. Each is first refused, and then asserts what it did |
+| `TestRandomCommandsMatchValkey` | As strict. It leaves out only `DELEX` and `IFNE`, which are new, and which that Valkey lacks |
+| The standby's load, from a pause of 2 ms to 10 | **Weaker, and now restored** in the two tests that end a source under load, since fewer blocks were under way at that moment. They passed 20 times on two cores. The other two compare digests, and wait for counts of events |
+| A standby's refusal of scans and scripts | **Weaker, and now restored.** It asked again after any reply, even a served one, and no longer wanted `CLUSTERDOWN`. Now it asks again only after an error |
+| The simulator's hook "S4 a copy counts after it was discarded" | It was dropped because the simulator never noticed it. So the simulator says nothing of that case |
