@@ -33,6 +33,8 @@ type Call struct {
 	Then func(*Call)
 	// Resume sends on a call that has not been let Pass, or finishes it with the refusal. Submit needs none.
 	Resume func(refusal error)
+	// Waiter, if set, decides [pipeline.Owner.IsStale] for such a call.
+	Waiter interface{ IsStale(now time.Duration) bool }
 	// Claim is [pipeline.Owner.Claim] for a spread block.
 	Claim func(isClear, isAwaited bool) pipeline.Claim
 	// Verdict is set by a handler that makes the call a provisional pop, as Provisional asks.

@@ -198,6 +198,11 @@ func (o owner) Send(cmd *pipeline.Command) {
 	w.add(&op.Request)
 }
 
+func (o owner) IsStale(cmd *pipeline.Command) bool {
+	op := callOf(&cmd.Request)
+	return op.Waiter != nil && op.Waiter.IsStale(o.line.worker.now)
+}
+
 func (owner) Refuse(cmd *pipeline.Command, reason command.Error) {
 	if op := callOf(&cmd.Request); op.Resume != nil {
 		op.Resume(reason)

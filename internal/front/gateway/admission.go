@@ -72,9 +72,9 @@ func (a *admission) isFull(now time.Duration, slot clustermap.Slot, write, crowd
 	return a.underWay > room && int(a.bySlot[slot]) >= room/a.busySlots
 }
 
-// isStale reports whether a request whose turn has come should be refused after all. Seconds of work pile up before an
+// IsStale reports whether a request whose turn has come should be refused after all. Seconds of work pile up before an
 // overload is recognised, and would otherwise keep all new requests out until they had been served, too late.
-func (r *relay) isStale(now time.Duration) bool {
+func (r *relay) IsStale(now time.Duration) bool {
 	a := r.admission
 	if now-r.arrived <= staleAfter || !a.wary.Load() {
 		return false

@@ -51,7 +51,7 @@ func TestTheGatewayShedsReadsFirstAndThenWhatIsStale(t *testing.T) {
 		}
 		old := offerTime - 2*staleAfter
 		hot, other, fresh := a.add(old, new(conn.Call), 0, 1), a.add(old, new(conn.Call), 0, 2), a.add(offerTime, new(conn.Call), 0, 1)
-		if hot.isStale(offerTime) != isOverloaded || other.isStale(offerTime) || fresh.isStale(offerTime) {
+		if hot.IsStale(offerTime) != isOverloaded || other.IsStale(offerTime) || fresh.IsStale(offerTime) {
 			t.Errorf("overloaded: %v; it takes the wrong requests for stale", isOverloaded)
 		}
 	}

@@ -136,10 +136,8 @@ func (h *handler) start(op *conn.Call, slot clustermap.Slot, size int, write boo
 // wait has a call sent when its turn comes. It counts as under way meanwhile, or an overload would go unseen.
 func (h *handler) wait(op *conn.Call, send func(driver.Receiver)) {
 	done := h.relay(op)
+	op.Waiter = done
 	op.Resume = func(refusal error) {
-		if refusal == nil && !op.Patient && done.isStale(h.conn.Now()) {
-			refusal = command.ErrOverloaded
-		}
 		if refusal != nil {
 			done.Receive(nil, refusal)
 			return

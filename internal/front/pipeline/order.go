@@ -332,6 +332,10 @@ func (p *Pipeline) refuseWaiting(c *Command, reason command.Error) {
 func (p *Pipeline) advance(partition clustermap.PartitionID, q queue) {
 	for len(q.waiting) > 0 && q.waiting[0].state == Waiting && !p.mustWait(q.waiting[0], &q) {
 		c := q.waiting[0]
+		if p.mode == Ordered && !c.Patient && p.owner.IsStale(c) { // nothing would stop the rest of a run
+			p.refuseWaiting(c, command.ErrOverloaded) // it stays in front until it has returned, so that none passes it
+			break
+		}
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
 		c.state, c.runningSince, c.Trailing = Running, p.now, len(q.waiting)
 		p.open.waiting--

@@ -64,6 +64,8 @@ import (
 type Owner interface {
 	// Send passes a command that has been Waiting on to its partition.
 	Send(c *Command)
+	// IsStale reports whether a command whose turn has come has waited so long in an overload that it should be refused instead.
+	IsStale(c *Command) bool
 	// Refuse has a command that has been Waiting return with an error soon.
 	Refuse(c *Command, reason command.Error)
 	// Expire has a Running command return with what is known of it, unless it is making progress.

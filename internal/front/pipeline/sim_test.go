@@ -440,6 +440,8 @@ func (w *world) Cancel(c *Command) { c.Abandoned.Store(true) }
 
 func (*world) Claim(*Command, bool, bool) Claim { return NotReady }
 
+func (*world) IsStale(*Command) bool { return false }
+
 func (w *world) Assure(c *Command) bool {
 	return requestOf(c).kind == get && w.IntN(2) == 0 && c.Assure()
 }

@@ -68,7 +68,8 @@ func (l *league) Refuse(c *Command, _ command.Error) {
 	jobOf(c).isRefused, l.returning = true, append(l.returning, jobOf(c))
 }
 
-func (*league) Assure(*Command) bool { return false }
+func (*league) Assure(*Command) bool  { return false }
+func (*league) IsStale(*Command) bool { return false }
 
 func (*league) Claim(c *Command, isClear, isAwaited bool) Claim {
 	switch j := jobOf(c); {

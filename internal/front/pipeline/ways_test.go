@@ -20,7 +20,8 @@ type crossing struct {
 func (x *crossing) Send(c *Command)                { x.lanes[c.way] = append(x.lanes[c.way], c) }
 func (*crossing) Claim(*Command, bool, bool) Claim { return NotReady }
 
-func (*crossing) Assure(*Command) bool { return false }
+func (*crossing) Assure(*Command) bool  { return false }
+func (*crossing) IsStale(*Command) bool { return false }
 
 func TestWaysKeepOrder(t *testing.T) {
 	for seed := range uint64(300) {
