@@ -123,3 +123,20 @@ func TestTheLeftByteHidesNoEndAndNoReset(t *testing.T) {
 		}
 	}
 }
+
+// A reset would cost the peer the replies that it has yet to be sent.
+func TestTheLeftByteTurnsNoCloseIntoAReset(t *testing.T) {
+	s, peer := sparingSocket(t)
+	poller, err := wait.NewPoller()
+	must(t, err)
+	defer poller.Close()
+	s.server, s.loop = new(Server), &loop{poller: poller}
+	_, err = io.WriteString(peer, "PING")
+	must(t, err)
+	s.expect(t, "PING")
+	s.Close()
+	s.fd = -1
+	if _, err := peer.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("the peer's read ended with %v", err)
+	}
+}

@@ -92,3 +92,14 @@ func TestRecentEntriesGo(t *testing.T) {
 		}
 	}
 }
+
+func TestChunkFromMemoryEndsAtTheLastCommittedEntry(t *testing.T) {
+	c := newTestCluster(t)
+	h := c.primary.host
+	tapLog(c.primary)
+	at := c.writeTapped(3)
+	h.replicas[0].commit = at.Seq + 2
+	if entries := h.Tap(1).InMemory(at); len(entries) != 2 {
+		t.Errorf("it gave %d entries, of which 2 are committed", len(entries))
+	}
+}
