@@ -1,6 +1,6 @@
 # The last check against the promises
 
-The check was made three times, each time apart from the work that it checks. The list below was made from the promises and the manual, before reading the source.
+The check was made four times, each time apart from the work that it checks. The list below was made from the promises and the manual, before reading the source.
 Unless it says otherwise, a run was on loopback, on one busy shared machine. So the runs say much about right answers and nothing about speed.
 
 ## The promises, and what checks each
@@ -34,6 +34,11 @@ Both use few kinds of command. So the second check added *twins*: large values t
 | A long command sets off no failover | `node.TestHugeCommandsSetOffNoFailover` | **two gaps in the first check; fixed** |
 
 To see that the witnesses can fail, every disk was rolled back under them once. Sixteen of the nineteen objected. The writer and `SCAN` had nothing to lose, and one pipeline was not caught in flight.
+
+## The fourth check
+
+The third check's record was made again after the last changes: a busy edge's [sparing of packets](busy-edges.md), the bound on calls at copies, and a standby's entries from memory.
+Its first run **failed**: in an overload, [a write ran behind one that had been refused](bugs/write-behind-a-stale-one.md). That is fixed.
 
 ## The third check
 
