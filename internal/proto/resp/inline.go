@@ -3,10 +3,12 @@ package resp
 import (
 	"bytes"
 	"encoding/hex"
+	"strings"
 )
 
 const (
 	inlineSpaces        = " \t\r\n\v\f"
+	inlineQuotes        = `"'`
 	errUnbalancedQuotes = ProtocolError("unbalanced quotes in request")
 )
 
@@ -38,25 +40,25 @@ func (p *Parser) parseInline(input []byte, args [][]byte, limits *Limits) ([][]b
 	}
 }
 
-// cutWord splits off the first word of a line that ends with a newline.
+// cutWord splits off the first word of a line that ends with a newline. Any parts of the word may be quoted.
 func cutWord(line []byte) (word, rest []byte, err error) {
-	end := bytes.IndexAny(line, inlineSpaces+`"'`)
-	word, quote := line[:end:end], line[end]
-	if quote != '"' && quote != '\'' {
-		return word, line[end:], nil
-	}
+	end := bytes.IndexAny(line, inlineSpaces+inlineQuotes)
 	// The word has no spare capacity, so appending copies it and input stays intact.
-	for rest = line[end+1:]; len(rest) > 1; {
-		if rest[0] == quote {
-			if bytes.IndexByte([]byte(inlineSpaces), rest[1]) < 0 {
-				break
-			}
-			return word, rest[1:], nil
+	word, rest = line[:end:end], line[end:]
+	for strings.IndexByte(inlineQuotes, rest[0]) >= 0 {
+		quote := rest[0]
+		for rest = rest[1:]; len(rest) > 1 && rest[0] != quote; {
+			b, size := unescape(rest, quote)
+			word, rest = append(word, b), rest[size:]
 		}
-		b, size := unescape(rest, quote)
-		word, rest = append(word, b), rest[size:]
+		if len(rest) <= 1 {
+			return nil, nil, errUnbalancedQuotes
+		}
+		rest = rest[1:]
+		end = bytes.IndexAny(rest, inlineSpaces+inlineQuotes)
+		word, rest = append(word, rest[:end]...), rest[end:]
 	}
-	return nil, nil, errUnbalancedQuotes
+	return word, rest, nil
 }
 
 // unescape decodes one byte of quoted text that is at least two bytes long.
