@@ -60,8 +60,7 @@ func (a *admission) endExpiredInRuns(flows iter.Seq[*flow], end func(*call.Reque
 		if ended := len(requests) - kept; ended > 0 {
 			f.requests.Truncate(kept)
 			f.prepared = 0
-			a.held.count -= ended
-			r.host.held -= ended
+			a.countHeld(f, -ended)
 		}
 	}
 }

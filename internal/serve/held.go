@@ -27,6 +27,8 @@ type flow struct {
 	// place orders those that wait for locks, during a review.
 	place     int64
 	lastStart lastStart
+	// awaitsClient says that it was last held up by its own client, which has yet to read earlier replies.
+	awaitsClient bool
 }
 
 // An obstacle is why a request cannot start.
@@ -76,9 +78,27 @@ type heldRequests struct {
 	count                                  int
 	// movedAt is when a held request was last started.
 	movedAt time.Duration
+	// awaitingClients counts the requests in flows that await their own clients.
+	awaitingClients int
 }
 
 func (q *heldRequests) Len() int { return q.count }
+
+// load counts the held requests that wait for the node. Those of slow readers don't, and no refusal of other clients
+// would shorten their wait.
+func (q *heldRequests) load() int { return q.count - q.awaitingClients }
+
+// noteObstacle is told what holds up a flow's first request. Memory that is short for everyone is not its client's doing.
+func (q *heldRequests) noteObstacle(f *flow, why obstacle) {
+	if f.awaitsClient {
+		q.awaitingClients -= f.requests.Len()
+	}
+	allowance := f.requests.Front().Allowance
+	f.awaitsClient = why == noReplyMemory && (allowance.Congested.Load() || !allowance.Budget.Strained())
+	if f.awaitsClient {
+		q.awaitingClients += f.requests.Len()
+	}
+}
 
 func (q *heldRequests) lists() [5]*fifo.Queue[*flow] {
 	return [...]*fifo.Queue[*flow]{&q.writers, &q.ready, &q.blocked, &q.locked, &q.aside}
@@ -109,12 +129,12 @@ func (q *heldRequests) all(yield func(*flow) bool) {
 	}
 }
 
-// queued is like all, without the flows that wait for a lock or have been set aside. Their waits are no sign of
-// overload.
+// queued is like all, without the flows that wait for a lock or their own client, or have been set aside. Their waits
+// are no sign of overload.
 func (q *heldRequests) queued(yield func(*flow) bool) {
 	left := len(q.flows) - q.locked.Len() - q.aside.Len()
 	for f := range q.all {
-		if left--; left < 0 || !yield(f) {
+		if left--; left < 0 || !f.awaitsClient && !yield(f) {
 			return
 		}
 	}
@@ -140,7 +160,7 @@ func (a *admission) hold(p pending, why obstacle) {
 			q.flows = map[uint64]*flow{}
 		}
 		f = h.newFlow()
-		f.key, f.movedAt, f.lastStart = key, p.arrived, lastStart{}
+		f.key, f.movedAt, f.lastStart, f.awaitsClient = key, p.arrived, lastStart{}, false
 		q.flows[key] = f
 		q.listFor(why).Push(f)
 	} else if f.prepared == f.requests.Len() && f.prepared < prepareAhead {
@@ -150,15 +170,25 @@ func (a *admission) hold(p pending, why obstacle) {
 		p.heldAt = clustermap.Position{Epoch: r.Epoch(), Seq: r.End().Seq}
 	}
 	f.requests.Push(p)
-	q.count++
-	h.held++
+	a.countHeld(f, 1)
+	if f.requests.Len() == 1 {
+		q.noteObstacle(f, why)
+	}
 	r.Watch()
+}
+
+// countHeld is told by how many requests a flow has grown.
+func (a *admission) countHeld(f *flow, change int) {
+	a.held.count += change
+	a.replica.host.held += change
+	if f.awaitsClient {
+		a.held.awaitingClients += change
+	}
 }
 
 // popHeld removes a flow's first request. The caller must then drop the flow or put it back in a list.
 func (a *admission) popHeld(f *flow) pending {
-	a.held.count--
-	a.replica.host.held--
+	a.countHeld(f, -1)
 	f.prepared = max(f.prepared-1, 0)
 	return f.requests.Pop()
 }
@@ -265,6 +295,7 @@ func (a *admission) giveTurn(list *fifo.Queue[*flow]) (more bool) {
 		a.dropFlow(f)
 		return true
 	}
+	a.held.noteObstacle(f, why)
 	switch why {
 	case notLoaded:
 		a.prepareAhead(f)

@@ -56,7 +56,7 @@ func (h *Host) tickOverload() {
 	var queued, partitions int
 	for _, watched := range h.Watched() {
 		r := partitionOf(watched)
-		if r.admission.held.Len() > 0 && r.Serving() && !r.shedder.pressure.Overloaded(h.now) {
+		if r.admission.held.load() > 0 && r.Serving() && !r.shedder.pressure.Overloaded(h.now) {
 			queued += r.shedder.queueLength()
 			partitions++
 		}
@@ -87,7 +87,7 @@ func (h *Host) partitionsWaiting(long time.Duration, backlog int) (count int) {
 func (s *shedder) shed() {
 	r := s.replica
 	h, queued := r.host, s.queueLength()
-	s.trailing = max(queued-r.admission.held.Len(), 0)
+	s.trailing = max(queued-r.admission.held.load(), 0)
 	if !r.Serving() {
 		queued = 0
 	}
@@ -132,7 +132,7 @@ func (s *shedder) refuseStale(request *call.Request) {
 // updateFull has new requests refused at once, while an overloaded partition holds as many as it can start soon.
 func (s *shedder) updateFull() {
 	r := s.replica
-	h, own, queued := r.host, &s.pressure, r.admission.held.Len()
+	h, own, queued := r.host, &s.pressure, r.admission.held.load()
 	full := false
 	switch {
 	case queued == 0 || !r.Serving():

@@ -126,6 +126,38 @@ func TestReadsWaitForRoomForTheirReplies(t *testing.T) {
 	}
 }
 
+// Plain reads are never shed. So if those of slow readers counted, an overload would last for as long as they read.
+func TestSlowReadersAreNoOverload(t *testing.T) {
+	p := newTestPrimary()
+	p.run(time.Second, p.open(1))
+	const readers, pages = 100, 50
+	allowances := make([]call.Allowance, readers)
+	for i := range allowances {
+		allowances[i].Budget, allowances[i].Limit = budget.New(1<<30), 1<<30
+		allowances[i].Congested.Store(true)
+	}
+	held, shedder := &p.r.admission.held, &p.r.shedder
+	shedder.pressure.Prolong(p.r.host.now) // their first pages were real work
+	for page := range uint64(pages) {
+		for i := range allowances {
+			turn := call.Turn{Number: page + 1, Since: page + 1, Patient: true}
+			p.r.host.Submit(&call.Request{Conn: uint64(1<<20 + i), Behind: true, Allowance: &allowances[i], Turn: turn})
+		}
+		p.run(25*time.Millisecond, p.open(1))
+	}
+	if held.Len() != readers*pages || shedder.full || shedder.isShedding() {
+		t.Fatalf("with %d reads held, the partition is full: %v, and sheds: %v", held.Len(), shedder.full, shedder.isShedding())
+	}
+	for i := range allowances {
+		allowances[i].Congested.Store(false)
+		allowances[i].Wake()
+	}
+	p.run(time.Second, func() {})
+	if held.Len() != 0 || held.load() != 0 {
+		t.Errorf("once the clients have read, %d are held and %d count as load", held.Len(), held.load())
+	}
+}
+
 func TestAWriteIsLoggedOnlyOnceItsReplyHasRoom(t *testing.T) {
 	p := newTestPrimary()
 	p.replyBytes = 1 << 20
