@@ -76,6 +76,27 @@ Apart from that, one connection sent about 20,000 pipelined commands to a gatewa
 
 Not checked: the Go client and the adapters, power cuts, old disks, TLS, expiry, feeds that overflow or are trimmed, consumer groups, and more than one board.
 
+## Valkey's suite, and the slow black-box cases
+
+Valkey 9.1.0's suite ran in external mode through the gateway of a `tallow dev`, at c6b37f87: 27 files, for the types, scripts, functions, blocks, pub/sub and the protocol.
+A private copy of its harness ignored encodings, `DEBUG RELOAD`, `SET-ACTIVE-EXPIRE`, `RESETSTAT` and `OBJECT REFCOUNT`, and reconnected after a failure.
+The tests of fields' expiry lost their checks of `INFO` and of events. Tests of replication, saving and `maxmemory` were left out, as were one of 10,000 libraries and most that need a server of their own.
+
+| tests | outcome |
+| ---: | --- |
+| 2,224 | passed |
+| 275 | need a command or setting that Tallow lacks, mostly `DEBUG` |
+| 32 | use `SORT` across slots |
+| 90 | others, with 75 names, each run again alone. Four names then passed, having failed only behind a `DEBUG` test. The rest want `INFO`'s counters, another wording, or a difference such as the order of unsorted geo results |
+
+It found one bug, fixed before those counts: an inline command could not mix quoted and bare parts in a word. Its tests of notifications mostly need classes that Tallow lacks, so 57 scenes were sent to both with `KEgx`. All replies and all 124 messages were equal.
+
+Of the 38 black-box cases of outages and bounds, 35 passed, on eight cores with a load average of 40 to 150. One found [a real stall](bugs/slow-readers-as-overload.md).
+One could not load its keys in time, twice. In one, 828 plain updates of boards beyond memory got `UNKNOWN`, where 0.4.0 gave none. The contract's 1.5 s would explain that, but it is not proved.
+
+Two cases of a rebalance fail on a crowded machine and pass alone. In one, a hot partition goes to the new node. It does so in 0.4.0 too, for the spare cores there, and the case passes if the round ends first.
+One run moved all four. The planner does that when machines have about four idle cores, but that run left no log.
+
 ## The second check
 
 Since the first, reads came to be confirmed by link and commits announced lazily, and client loops to move between goroutines. The store gained slabs, score buckets,

@@ -148,3 +148,10 @@ Three tests changed by themselves:
 | The standby's load, from a pause of 2 ms to 10 | **Weaker, and now restored** in the two tests that end a source under load, since fewer blocks were under way at that moment. They passed 20 times on two cores. The other two compare digests, and wait for counts of events |
 | A standby's refusal of scans and scripts | **Weaker, and now restored.** It asked again after any reply, even a served one, and no longer wanted `CLUSTERDOWN`. Now it asks again only after an error |
 | The simulator's hook "S4 a copy counts after it was discarded" | It was dropped because the simulator never noticed it. So the simulator says nothing of that case |
+
+## After Valkey's suite
+
+| test | verdict |
+| --- | --- |
+| The case `scan_misses_keys_of_acknowledged_block` | It pauses a primary for 1.5 s, so the contract refuses 55 of its 60 plain blocks, and at times all. A copy sets `--plain-write-timeout 10s`, and demands that half succeed. All 60 did, and no `KEYS` missed a key |
+| `resp.TestParse` | It wanted `"a"b` refused. Valkey 9.1 reads `ab`, and so does Tallow now. Two lines with a quote that is really unbalanced take its place |
