@@ -92,7 +92,8 @@ The tests of fields' expiry lost their checks of `INFO` and of events. Tests of 
 It found one bug, fixed before those counts: an inline command could not mix quoted and bare parts in a word. Its tests of notifications mostly need classes that Tallow lacks, so 57 scenes were sent to both with `KEgx`. All replies and all 124 messages were equal.
 
 Of the 38 black-box cases of outages and bounds, 35 passed, on eight cores with a load average of 40 to 150. One found [a real stall](bugs/slow-readers-as-overload.md).
-One could not load its keys in time, twice. In one, 828 plain updates of boards beyond memory got `UNKNOWN`, where 0.4.0 gave none. The contract's 1.5 s would explain that, but it is not proved.
+One could not load its keys in time, in three tries. In one, 828 and 131 plain updates of boards beyond memory got `UNKNOWN`, where 0.4.0 gave none and served a third as many.
+With `--plain-write-timeout 10s` it was still 30, so the contract's 1.5 s is not the whole cause. **That is open.**
 
 Two cases of a rebalance fail on a crowded machine and pass alone. In one, a hot partition goes to the new node. It does so in 0.4.0 too, for the spare cores there, and the case passes if the round ends first.
 One run moved all four. The planner does that when machines have about four idle cores, but that run left no log.
