@@ -39,6 +39,27 @@ To see that the witnesses can fail, every disk was rolled back under them once. 
 
 The third check's record was made again after the last changes: a busy edge's [sparing of packets](busy-edges.md), the bound on calls at copies, and a standby's entries from memory.
 Its first run **failed**: in an overload, [a write ran behind one that had been refused](bugs/write-behind-a-stale-one.md). That is fixed.
+The fault is rare, so the runs that held say little about the fix. Its page has a direct comparison.
+
+| commit | seeds with three copies | with five | result |
+| --- | --- | --- | --- |
+| cfc8481a | 9101 | | **failed**, in that one pipeline |
+| 50b6a7d4, still without the fix | 9104, 9107 | 9102, 9105 | held |
+| 20c9c761 | 9202 | 9108 | held |
+| a7c88a7a | 9110, 9204 | 9111, 9203 | held |
+
+The 11 runs had 6.8 million operations in 8.4 million attempts, 232 faults and 1.7 million records in feeds. Each that held caught its seven planted faults. Recovery from the overload took 11 to 15 s.
+
+The changes were also tried one by one:
+
+| change | trial | result |
+| --- | --- | --- |
+| A byte left in the socket, held replies and naps | 13 scenes at edges and a gateway, plain and with TLS, while the primary was stopped again and again. They had half-closes, `QUIT`, resets, requests in pieces, deep pipelines, slow readers, pops and subscribers. One run dropped its edges | No hang, lost reply or spinning process in 3.8 million replies |
+| The same | go-redis, redis-py, ioredis and node-redis in cluster mode, beside those scenes | 1.7 million ranks, all right |
+| `SET ... IFNE` and `DELEX` | Blocks and scripts across slots, request IDs, a feed, notifications, users, and a roll from 0.4.0 | Right. The rule `+delex` is accepted and grants nothing, since the command goes with `DEL` |
+| Their authors' tests | 18 faults were put into the code for edges and recent entries | 16 were caught. A reset at a close, and a chunk that passes the last committed entry, now have tests too |
+
+The changes to socket threads were only read.
 
 ## The third check
 
