@@ -48,7 +48,7 @@ The fault is rare, so the runs that held say little about the fix. Its page has 
 | 20c9c761 | 9202 | 9108 | held |
 | a7c88a7a | 9110, 9113, 9204 | 9111, 9203 | held |
 
-The 12 runs had 7.7 million operations in 9.2 million attempts, 258 faults and 2.1 million records in feeds. Each that held caught its seven planted faults. Recovery from the overload took 11 to 15 s.
+The 12 runs had 7.7 million operations in 9.2 million attempts, 258 faults and 2.1 million records in feeds. Each that held caught its seven planted faults. Recovery from the overload took 7 to 15 s.
 
 The changes were also tried one by one:
 
