@@ -114,7 +114,8 @@ It found one bug, fixed before those counts: an inline command could not mix quo
 
 Of the 38 black-box cases of outages and bounds, 35 passed, on eight cores with a load average of 40 to 150. One found [a real stall](bugs/slow-readers-as-overload.md).
 One could not load its keys in time, in three tries. In one, 828 and 131 plain updates of boards beyond memory got `UNKNOWN`, where 0.4.0 gave none and served a third as many.
-With `--plain-write-timeout 10s` it was still 30, so the contract's 1.5 s is not the whole cause. **That is open.**
+With `--plain-write-timeout 10s` it was still 30, so the contract's 1.5 s is not the whole cause. **That is [open](bugs/doubt-over-cold-boards.md).**
+At a7c88a7a, with less load, the case that could not load its keys passed twice of twice, and that of the stall eight times of eight.
 
 Two cases of a rebalance fail on a crowded machine and pass alone. In one, a hot partition goes to the new node. It does so in 0.4.0 too, for the spare cores there, and the case passes if the round ends first.
 One run moved all four. The planner does that when machines have about four idle cores, but that run left no log.

@@ -44,7 +44,7 @@ Two rules that a change can break without any compiler error: every path that wr
 
 | problem | where to start |
 | --- | --- |
-| Overloaded by deep pipelines on thousands of cold boards, a gateway served about 18,000 updates where release 0.2 served 28,700, and gave 23 to 31 `UNKNOWN` | [D31](bugs/D31.md), `pipeline/replies.go` |
+| Overloaded by deep pipelines on thousands of cold boards, a gateway served about 18,000 updates where release 0.2 served 28,700, and gave 23 to 31 `UNKNOWN` | [D31](bugs/D31.md), [its two causes now](bugs/doubt-over-cold-boards.md), `pipeline/replies.go` |
 | The contract for clients without IDs has a few inexact edges, and its simulator leaves out tagged connections and requests that come in pieces | [The contract](contract.md#what-is-not-exact) |
 | A pipeline of `HSET`, `SADD` and `LPUSH` through the gateway takes three commits. A push keeps no order with an earlier push in another partition | [Shared links](shared-links.md), `pipeline/order.go` |
 | ioredis and node-redis see no backups in `CLUSTER SLOTS`. Nor do most clients under TLS, if nodes have IPv4 addresses | [Backup reads](backup-reads.md#listing-the-backups) |

@@ -12,4 +12,4 @@ A first fix counted such requests once a tick, and the updates still took 19 s. 
 **Test.** `serve.TestSlowReadersAreNoOverload`. On real processes, an overload that was set by hand among the readers ended within 1.3 s.
 
 **What is left.** On eight cores with a load average of 55 to 120, the scene kept within five times the updates' own time in six runs of nine. The others took 5, 9 and 15 s, the last with 605 errors.
-The first two were traced, and had no overload: the readers' sockets drained together, and the writer took turns with 100 flows that had real work. It was not run on a quiet machine.
+The first two were traced, and had no overload: the readers' sockets drained together, and the writer took turns with 100 flows that had real work. With less load, at a7c88a7a, eight runs of eight took 0.3 to 0.9 s, against 0.2 to 0.7 alone, with no errors.
