@@ -30,11 +30,12 @@ These hosts also withheld CPU: 0.8 core from the median server, and 3.7 from the
 
 No request ended in an error. The whole board and every written player were compared after each of the four faults, with 64.3 million acknowledged writes at the end. Nothing was wrong.
 
-- **The upgrade** took 4 s a machine, with `tallow status` between them. The load ended after the controllers and 31 or so of the machines. The last zone then restarted all at once, so **the level rose without load.**
+- **The upgrade** took 4 s a machine, with `tallow status` between them. The load ended after the controllers and 31 of the machines. The last zone then restarted all at once, so **the level rose without load.**
 - **The power cut** kept the nodes away for 4 to 6 s. Other keys served as soon as they were back, and the board 2 to 4 s later. Its backlog was gone 10 s after that, and the rest in 14.
 - **The growth** added 100 machines of 4 cores with eight nodes each. All moves were done within 37 s, but they held only 53 MiB a node. The controllers changed their leader twice meanwhile, and updates waited up to a second at the median.
   There were 600 game servers, since each keeps a connection to every node, and a process could open 20,000 files.
-- **With 1,004 nodes,** the lost zone had the board's primary. The median was back at 28 ms within 3 s.
+- **With 1,004 nodes,** the lost zone had the board's primary. The p99 was 2 s for a few seconds, and the median was back at 28 ms within 3 s.
+  A gap ends with any client's answer, and the cut took up to a second to reach all machines. So the gaps of both zones flatter.
 
 ### What stands in the way
 
@@ -45,6 +46,6 @@ No request ended in an error. The whole board and every written player were comp
 
 1. **A zone's load falls unevenly.** A node has few partners, so that its messages batch. After the loss, some machines led 40 partitions a node where others led 20.
    One such machine was also starved, and its requests waited 2 to 6 s for the rest of the run. That made the p99 of the other operations 3.4 s. Score updates were not among them.
-2. **Primaries still change without a failure.** In the 25 s before the first zone was lost, 15 nodes were relieved for a slow disk or CPU, and none for silence. Over the whole 16 minutes it was about 380 times.
+2. **Primaries still change without a failure.** In the 25 s before the first zone was lost, 15 nodes were relieved for a slow disk or CPU, and none for silence. Over the whole 16 minutes it was 388 times.
    Their hosts were slow by the machines' own counters, so we can't call them healthy, but we have not shown that moving helped.
 3. Fewer nodes a machine would cost less: the added machines spent as much on 40% of the requests.

@@ -7,14 +7,14 @@ Nothing in the first three tables is known to lose a stored write or give a wron
 | A process that lacks the CPU to refuse 17 attempts for each one that it serves answers late | The game through a gateway on two shared cores: 12 to 50% of its highest rate at five times. A node on a busy host: 58,000 prompt of 400,000 | The gateway now refuses followers unparsed, which is unmeasured. A node could too, by comparing keys. Recognise the overload sooner, before the first wait passes a second |
 | The finale's tail misses its targets over 11 minutes | p99 6.3 ms and p99.9 18, in [one run](highest-rates.md#runs-at-fixed-rates) on a busy host | Repeat it on a quiet host, and trace syncs and compactions in minute 9, whose bad seconds the generator did not share |
 | Beside an idle worker, a pipeline runs one script in each commit, and another client's script can pass the worker | 10 pipelines of 500 scripts: 1.9 s, against 0.2 | Log the first waiters inside the script's entry ([waiter-order](waiter-order.md)) |
-| The finale's p99 is above Valkey's | 2.0 to 3.7 ms, against 0.84 | [What is left](one-write.md#what-is-left): the shared disk, and clumps that wait for socket threads |
+| The finale's p99 is above Valkey's | 2.9 ms, against 1.1 | [Each stage beside its floor](stages.md#an-updates-stages-beside-their-floors) |
 | The gateway adds 1.5 ms to the finale's p99, and has 0.45 of Valkey's rate in the median command | [The request path](gateway-path.md#where-the-gateways-cpu-goes) | Its loops never spin or own a core, as a node's do |
 | Large values are written at a thirteenth of Valkey's rate, or 0.7 of a Valkey that syncs | `SET` of 100 KB from 6 callers: 840 a second, against 11,000 and 1,190. `SETRANGE` in 100 KB: 0.12 | Each node writes a value up to three times: [the disk's limit](timing-runs.md#the-disks-limit-for-100-kb) |
 | A cluster from release 0.1 keeps up to six partners a node | 3.5 packets an operation, against 3.2 | Hand each copyset to one member; see [commit-path.md](commit-path.md) |
 | Rounds may lengthen the game's tail near its limit, and save no CPU on small machines | p99 of other operations 20.5 ms against 8.5 at 90,000, in one short run | A search with `asking.urgent` always set; then wake-ups |
 | Stalls and a starved primary miss their targets on a full machine | Worst of 10: killed 320 ms, paused 382, cut off 452; a few requests are refused after each | Measure one cluster alone. Then look at the 3,000 clients that reach the new primary at once |
 | A huge board's move takes 28 to 33 s, and a full restart 5.3 s, or 2 s at 5M | The stream runs at 140 MiB/s, the tree takes 4 s to build, and catching up is half of the move | [A huge board](huge-board.md) |
-| The repair of a 30 GB node has not been timed | One with 2.5 GiB takes 8 to 9 s on one machine | [A timed repair](pairs-of-machines.md#a-timed-repair) |
+| A rebuild stays at the starting copy rate, and a restore has not been seen to grow with the nodes | 20 GiB take 194 s; three, six and nine nodes restore no faster than 102 MiB/s | [Nodes of 20 GB](large-nodes.md) |
 | The game's highest rate after a restart is not known to be 90% of fresh | Half, before the cache was filled more readily; not measured since | `scripts/compare.sh tallow-plain search game + restart + search game` |
 | Overwriting a small store of values under 256 B takes 2.6 times its size | 0.3 GB on 1 GiB: level 0, the base level and one compaction each take about 0.2 GB | Size the upper levels by the data. Pebble fixes them at its opening |
 | The game's highest rate is level with Valkey's, and is bound by total CPU | [A flat profile](highest-rates.md) | Shards, and a second core for one board, are not built |
@@ -34,7 +34,7 @@ Two rules that a change can break without any compiler error: every path that wr
 | The generator takes 20 µs an operation, so ten cores fall behind in the peaks. The event's highest rate and a kill at its full rate have not been timed | [The world event](world-event.md) |
 | After a kill on crowded cores, single updates waited 0.5 to 0.85 s, though the gap was under 125 ms | [The new primary's socket threads](world-event.md#killing-the-primary) |
 | On separate machines, a fifth of the event fills the network of the board's primary, and its rate then falls | [Full size](full-size.md#towards-two-million-commands) |
-| The finale's p99 is about 0.5 ms higher than release 0.2's | [Whole runs](passing-pages.md#whole-runs) |
+| Clients can't leave a starved edge, and a lost zone's load falls unevenly | [The whole event](where-time-goes.md#the-whole-event-for-15-minutes), [large failures](large-failures.md#what-stands-in-the-way) |
 | During a move of 40M members, updates wait for up to 0.4 s | [A huge board](huge-board.md#the-move) |
 | On crowded cores a silent fault stalls a partition for 2 to 4 s, and a replica can stay unready for over a minute | [Faults during repairs](faults-during-repairs.md) |
 | Matches reach about 4,000 a second on 22 cores, not 10,000, and their p99 passes 20 ms near 2,000 | Total CPU, and trades that drain busy keys: [open shares](open-shares.md#what-stands-in-the-way) |

@@ -64,3 +64,24 @@ Switches flipped at random every 250 ms, in runs of 45 s. Each cell is one run's
 | One commit at a time at a backup | 0.80 (1.83) to 0.86 (1.97); 0.83 (1.75) to 0.84 (1.76) | Worse |
 
 One whole run with the third, fourth and fifth together had 0.83 and 1.99 ms, which is no better than without them.
+
+## Beside 0.4.0 and Valkey
+
+Six rounds of 0.4.0, Valkey 9.1 and the new build in turn, on two quiet machines: three at cfc8481a, and three at a7c88a7a. Each ran `scripts/waits.sh finale`, for 8 s at each rate, on one load of 5 million members. Every score was exact.
+These are the updates' p99s in ms, in the order of the rounds. A star marks a run that the report calls void, for stolen CPU or a late generator.
+
+| a second | | p99s | median |
+| --- | --- | --- | --- |
+| 30,000 | New | 3.10, 2.48, 6.97*, 1.99, 2.72, 4.42 | 2.9 |
+| | 0.4.0 | 4.64, 4.83, 19.3*, 5.21, 4.29, 4.48 | 4.7 |
+| | Valkey | 1.01, 1.12, 9.66*, 1.17, 0.92, 1.33 | 1.1 |
+| 45,000 | New | 5.82, 3.04, 6.30*, 3.18, 5.31, 9.98 | 5.6 |
+| | Valkey | 1.70, 4.45, 18.7, 3.74, 5.18, 10.7 | 4.8 |
+| 60,000 | New | 4.22, 5.54, 10.8, 45.8*, 4.74, 4.61 | 5.1 |
+| | Valkey | 14.8, 17.0, 34.8, 17.0, 51.7, 23.3 | 20 |
+| 80,000 | New | 11.7, 9.54, 16.4, 40.2*, 25.5*, 42.0 | 21 |
+| | Valkey | 40.7, 30.0, 3,830, 23.8, 30.1, 96.3 | 35 |
+
+**The p99 is 0.6 of 0.4.0's, and so not halved.** It is worse than in the four runs [above](#an-updates-stages-beside-their-floors), which were on other machines.
+In several of Tallow's runs, and one of 0.4.0's, the generator itself stood still for 10 to 50 ms with no CPU stolen. It never did beside Valkey, and we have not found why.
+Valkey did better [on 2 million members](logged-reads.md#the-rates).

@@ -221,3 +221,37 @@ The controllers' logs have 27 replacements of a node's primaries, the killed mac
 
 **The question.** Is every answer right through 15 minutes of the whole event on 40 million members, with a killed edge, a killed primary and a move? Do [busy edges' fewer packets](busy-edges.md) shorten the tail, and does a starved edge now recover?
 One machine can't hold 32 copies of that board. The layout is the smallest that has carried the event: 32 edges of 2 cores, and 8 cores for each node that may lead.
+
+This is bd1d0942, with 32 generators of 2 cores and 3,000 stock clients. Machines were 3 ms apart. One of the 32 edges had 8 cores, and was later the target of the move. Every row is one run.
+
+| a score update, ms | limit | half | 99% | last |
+| --- | --- | --- | --- | --- |
+| `ECHO` in its place, at 400,000 | 3 | 4.1 | 168 | 438 |
+| 200,000 a second, 10 s | About 10 by the echo | 19 | 610 | 1,110 |
+| 400,000, 20 s | The same | **25** | 3,700 | 5,470 |
+| 400,000, 15 minutes, with the faults | The same | **67** | 26,200 | 354,000 |
+
+The median at the full rate was 61 ms on the last cluster, whose echo took 5.9. The tail is worse, and two starved edges had all of it.
+
+**Every answer was right.** All 40 million members matched 84.1 million acknowledged writes, and 411 more had no known outcome. But 7% of the requests ended in an error, nearly all of them `TRYAGAIN`.
+
+| seconds | what happened | served a second | the median second's p50 and p99, ms |
+| --- | --- | --- | --- |
+| 0 to 120 | A backlog in the first minute, which cleared | 390,000 | 34 to 188; 315 to 3,600 |
+| 120 to 360 | The most starved edge is killed. Another falls behind, and loses its copy at 302 | 396,000 | 33 to 58; 1,800 to 42,000 |
+| 360 to 600 | The primary is killed. Its successor's host withholds a core | 313,000 | 250 to 460; up to 154,000 |
+| 600 to 720 | The first primary leads again. The board moves, which takes 134 s | 380,000 | 30 to 250; up to 123,000 |
+| 720 to 900 | **We drained the two edges that had lost their copies** | 401,000 | 44 to 62; 250 to 24,000 |
+
+| cores, in the 20 s at 400,000 | computing | kernel, with the tunnel | withheld | idle | packets a second |
+| --- | --- | --- | --- | --- | --- |
+| The primary, of 8 | 1.6 | 2.95 | 0.02 | 2.7 | 32,000 |
+| The median edge, of 2 | 0.5 | 0.8 | 0.16 | 0.44 | 8,900 |
+| The most starved edges | | | 0.9 | | |
+
+### What stands in the way
+
+1. **Clients can't leave a starved edge.** One lost 0.7 to 1.25 of its two cores for ten minutes. It fell behind, had to fill its copy again, and then served 1,500 requests a second while it refused from 10,000 to 100,000. It was no livelock, but the edge stayed open.
+   Draining it and one like it ended the refusals within a minute. [Weights for edges](busy-edges.md#not-built-leaving-an-edge-that-is-behind) would do that unasked. We also weighed closing an edge that has to fill again, but by then its clients have waited 30 s.
+2. **The primary has no slack.** With one of its eight cores withheld, it served about 310,000 a second. We infer that its one core for the board was among those that waited.
+3. Comparing the board took 200 to 480 s, since each shard replays the whole schedule.
