@@ -114,7 +114,6 @@ func (a *attempt) letsDecisionWait() bool {
 	}
 	a.host.After(a.patience(), func() {
 		if a.phase == asking {
-			println("GIVEWAY decide")
 			a.Crossings.add(a)
 			a.giveUp()
 		}

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"bytes"
-	"os"
 	"slices"
 	"time"
 
@@ -80,7 +79,7 @@ func (a *attempt) settleOpenness() (goesOn bool) {
 // waitInPlace follows the refusal of an open Prepare, and reports whether that now waits. The attempt keeps its other
 // shares, which hold up no block of its own pivot. It may so close a cycle, and then goes about it as any other block would.
 func (a *attempt) waitInPlace(s *share) bool {
-	if !a.isOpen || s.waits || a.hasGivenWay || os.Getenv("X_LATE") == "3" || os.Getenv("X_LATE") == "4" {
+	if !a.isOpen || s.waits || a.hasGivenWay {
 		return false
 	}
 	s.rounds = 0

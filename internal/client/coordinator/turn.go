@@ -68,7 +68,6 @@ func (a *attempt) waitsForTurn(goOn func()) bool {
 func (a *attempt) giveWayAfterPatience(isStuck func() bool) {
 	a.host.After(a.patience(), func() {
 		if isStuck() {
-			println("GIVEWAY", a.phase == queued)
 			a.abortAlone()
 			a.retry(a.nextPause())
 		}

@@ -2,8 +2,6 @@ package driver
 
 import (
 	"math"
-	"os"
-	"strconv"
 	"sync"
 	"time"
 
@@ -22,7 +20,7 @@ const (
 	// A block with open shares is slow if it takes slowBlock longer than twice its three steps could. Others wait for all such blocks
 	// that they find at a key, so half are to be quicker, as long as that leaves leastOpenPermits.
 	// A gateway has a throttle for each of its loops, which keeps only leastOfLoop.
-	slowBlock, leastOpenPermits = 50 * time.Millisecond, 16
+	slowBlock, leastOpenPermits, leastOfLoop = 50 * time.Millisecond, 16, 4
 	// Unless steps are slow, a block that takes longestPermit is waiting for a lock or a primary. It then makes way for others.
 	longestPermit = 100 * time.Millisecond
 )
@@ -241,10 +239,3 @@ func (c *Client) BlocksWaiting() int {
 	defer c.throttle.mu.Unlock()
 	return len(c.throttle.waiting)
 }
-
-var leastOfLoop = func() int {
-	if n, err := strconv.Atoi(os.Getenv("X_FLOOR")); err == nil {
-		return n
-	}
-	return 4
-}()

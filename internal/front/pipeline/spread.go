@@ -1,9 +1,7 @@
 package pipeline
 
 import (
-	"os"
 	"slices"
-	"strconv"
 
 	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -82,19 +80,6 @@ func (p *Pipeline) AwaitOverlap(next *Spread) bool {
 		if c.spread != nil && (c.Slot != next.Slot || !c.spread.Opens) {
 			overlaps = overlaps || slices.ContainsFunc(c.spread.Others, isHeld)
 		}
-		if isLike := c.spread != nil && c.spread.Opens && c.Slot == next.Slot; xLate > 0 && xLate < 4 && next.Opens && !isLike {
-			switch xLate {
-			case 1, 3:
-				overlaps = overlaps || c.spread != nil || c.state == Waiting
-			case 2:
-				if c.spread != nil || c.state == Waiting {
-					home := next.Slot.Partition(next.PartitionCount)
-					probe := Command{spread: next}
-					probe.Slot, probe.Partition, probe.Write = next.Slot, home, true
-					overlaps = overlaps || c.Partition == home || probe.overlaps(c)
-				}
-			}
-		}
 		if overlaps {
 			p.blocker = c
 			return true
@@ -137,5 +122,3 @@ func (p *Pipeline) claims(c *Command, q *queue) bool {
 	}
 	return false
 }
-
-var xLate, _ = strconv.Atoi(os.Getenv("X_LATE"))
