@@ -5,7 +5,7 @@
 On a cluster, [32 edges of 2 cores were the limit](where-time-goes.md#with-a-primary-of-eight-cores-at-cd48fbb3) of the world event. The most starved one set the tail, and after a fault it did not catch up.
 
 We gave one edge its real share: 100 stock clients with 12,500 requests a second, and 97,000 more updates that reach the primary another way. It had a network namespace of its own, joined to the rest by a small program on its two cores.
-That program burns 35 µs for each packet, which makes it as costly as the cluster's tunnel. The edge spaced its batches as one of 16 would. The scripts are in 7a65817c, under `x`.
+That program burns 35 µs for each packet, which makes it as costly as the cluster's tunnel. The edge spaced its batches as one of 16 would. The scripts are in d6b865c8, under `x`.
 
 This gave the cluster's 18,000 packets a second, and **a fifth of them carried nothing.** Linux acknowledges every second short packet at once, if a read empties the socket.
 
@@ -54,7 +54,7 @@ At first the byte was left for the rest of the connection's life, and the table 
 | 30,000, before | 2.00 | 30,200 | 256 | 340 (326 to 487) |
 | After | 1.80 | 26,400 | 55 | 138 (124 to 167) |
 
-Those builds are b8b30181 and 073efd94, and updates by the other way took 10 to 29 ms.
+Updates by the other way took 10 to 29 ms.
 
 **What it costs.** A nap also delays the node's other partitions, by up to a millisecond for each message. So a node whose core is a quarter busy takes none. An edge that is killed may now reset a connection that it would have closed.
 

@@ -27,3 +27,5 @@ Six connections were 100 deep, with trades, reads and scores on one board, for 4
 | Both | 339, 421, 445 | 163, 146, 109 | 1,381, 1,383, 1,413 |
 
 They about double the crowded case, and cost the usual one a quarter. A gateway could use them only for keys on which it has lately given way, which is not built.
+
+The code of those two cures is in 901df481.
