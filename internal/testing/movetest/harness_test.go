@@ -213,19 +213,20 @@ func (r *rig) awaitCopy(receiver *testcluster.Process, installedBefore int64) (s
 
 // outrunLog overwrites a key until no running node's log reaches back to the present.
 // A trimmed log has up to 12 files of 256 KiB, spare ones included. But after a burst of writes its last file
-// can be many times as long, and only more writes end that.
+// can have up to 32 MiB, and only more writes end that. So a later round is large enough to outweigh such a file.
 func (r *rig) outrunLog(key string) {
 	r.Helper()
 	value := strings.Repeat("x", 64<<10)
-	const round, betweenRounds = 6 << 20, 20 * time.Second // by then the store has been flushed
-	var written int64
+	const firstRound, laterRound = 6 << 20, 54 << 20
+	const betweenRounds = 20 * time.Second // by then the store has been flushed
+	var round, written int64 = firstRound, 0
 	var roundEnded time.Time
 	testcluster.Eventually(r, func() error {
 		if time.Since(roundEnded) > betweenRounds {
 			for end := written + round; written < end; written += int64(len(value)) {
 				r.do("SET", key, value)
 			}
-			roundEnded = time.Now()
+			round, roundEnded = laterRound, time.Now()
 		}
 		for _, node := range r.Nodes {
 			if node.Running() && r.figure(node, "log_disk_bytes") > written*2/3 {
