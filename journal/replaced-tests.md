@@ -79,7 +79,8 @@ These changed with [open shares](open-shares.md), after ec9da4a4. Package `lockt
 It wrote 6 MiB once, and waited for every log to be under 4. One run waited in vain at 4,912 KiB, which is six usual files and one whose room had doubled four times, as it does when many segments await a flush. Nothing ends that last segment but more writes.
 It now writes further rounds while it waits, and demands the same share of all that it has written. The cause is inferred from that size.
 
-That was too little. A run waited in vain at 27.5 MiB, since its five rounds came to 30 MiB and the last segment can take 32. A later round now has 54 MiB, so two thirds of what was written is more than any trimmed log can hold. The demand is unchanged.
+That was too little. A run waited in vain at 27.5 MiB, since its five rounds came to 30 MiB and the last segment can take 32. A later round now has 54 MiB, so two thirds of what was written is more than any trimmed log can hold. With 2,048 descriptors, which make segments double sooner, the old helper failed at the very same size in one run of two.
+A second reader found that size to be exactly six usual files and one that had doubled seven times. They asked for a cap of 40 MiB, so that further rounds hide no leak, and it has one.
 
 ## The generator, the disk queue and three tests of load
 

@@ -217,7 +217,7 @@ func (r *rig) awaitCopy(receiver *testcluster.Process, installedBefore int64) (s
 func (r *rig) outrunLog(key string) {
 	r.Helper()
 	value := strings.Repeat("x", 64<<10)
-	const firstRound, laterRound = 6 << 20, 54 << 20
+	const firstRound, laterRound, mostWhenTrimmed = 6 << 20, 54 << 20, 40 << 20
 	const betweenRounds = 20 * time.Second // by then the store has been flushed
 	var round, written int64 = firstRound, 0
 	var roundEnded time.Time
@@ -229,7 +229,7 @@ func (r *rig) outrunLog(key string) {
 			round, roundEnded = laterRound, time.Now()
 		}
 		for _, node := range r.Nodes {
-			if node.Running() && r.figure(node, "log_disk_bytes") > written*2/3 {
+			if node.Running() && r.figure(node, "log_disk_bytes") > min(written*2/3, mostWhenTrimmed) {
 				return fmt.Errorf("%s has not trimmed its log of %d bytes", node.Name, r.figure(node, "log_disk_bytes"))
 			}
 		}
