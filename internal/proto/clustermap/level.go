@@ -28,12 +28,14 @@ const (
 	Level5 Level = 5
 	// Level6 is that of release 0.5. Until a cluster has it, nothing is logged, stored or sent that release 0.4 cannot read.
 	Level6 Level = 6
+	// Level7 is that of release 0.6. Until a cluster has it, nothing is logged, stored or sent that release 0.5 cannot read.
+	Level7 Level = 7
 
 	// OldestLevel is the lowest that this build serves at, and that every other process in its cluster must support.
 	// Lower levels matter only for replaying what was stored: the controllers raise such a cluster before they admit a node.
 	OldestLevel = Level5
 	// NewestLevel is the highest that this build supports.
-	NewestLevel = Level6
+	NewestLevel = Level7
 )
 
 // CheckSupported says why this build cannot run at level l, if it cannot.
@@ -45,10 +47,10 @@ func (l Level) CheckSupported() error {
 }
 
 // upgradePath ends each refusal of a release from before OldestLevel.
-const upgradePath = "either stop every controller and node and then start them all with release 0.5, or finish a rolling upgrade to release 0.4 first"
+const upgradePath = "either stop every controller and node and then start them all with this release, or finish a rolling upgrade to release 0.4 first"
 
 // ErrOldRelease refuses a process that does not support OldestLevel. Such a process states no level.
-var ErrOldRelease = errors.New("a release before 0.4 cannot run beside release 0.5; " + upgradePath)
+var ErrOldRelease = errors.New("a release before 0.4 cannot run beside this one; " + upgradePath)
 
 // CheckServable says why this build cannot work with a running cluster, if it cannot. A cluster has no fixed level until it is created.
 func (m *Map) CheckServable() error {
