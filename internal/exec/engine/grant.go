@@ -76,6 +76,9 @@ func (x *execution) drawGrant(replyBytes int) (covered bool) {
 
 // stopPartition has the primary start the write again, with all that are behind it in the log.
 func (x *execution) stopPartition() {
+	if !x.logged { // see readAgain
+		return
+	}
 	grant := *x.grant()
 	x.overGrant, grant.StoppedAt = true, x.entry.Seq
 	x.setGrant(grant)

@@ -162,12 +162,8 @@ func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idt
 	}
 	stored := x.out.Body
 	if (!settled || c.IsMark()) && isPinnedRead(c, p) && x.reply != nil {
-		// A reply that is too long to store can still be streamed, like that of any logged read. Only a retry gets the refusal.
-		// Likewise only a mark's first attempt gets the changes.
 		stored = bytes.Clone(stored)
-		x.out = handler.Output{Mode: handler.Streamed, Body: x.out.Body[:0], Owner: x.tx}
-		x.scope.Seed = seed // so that a script takes the same course
-		x.execute(c)
+		x.readAgain(c, seed, stored)
 	}
 	x.spillIfCrowded()
 	if settled && !x.isProvisional || isPinnedRead(c, p) && !lacksScript {

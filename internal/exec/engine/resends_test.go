@@ -74,3 +74,13 @@ func TestRefusedRetryEndsItsWatch(t *testing.T) {
 		})
 	}
 }
+
+// The primary runs a refused read twice, and its backups once.
+func TestRefusedResendOfAReadStopsEveryReplicaAlike(t *testing.T) {
+	n := newSteppingNodeAt(t, clustermap.NewestLevel)
+	if got := n.finish(n.resend(once("a", "EVALSHA_RO "+strings.Repeat("0", 40)+" 1 coins"))).String(); !strings.HasPrefix(got, "-NOSCRIPT") {
+		t.Fatalf("the resend got %q", got)
+	}
+	n.expect("INCR coins", ":1")
+	n.expectSameOnBackup()
+}
