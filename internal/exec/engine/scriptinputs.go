@@ -26,6 +26,10 @@ func (x *execution) undoGuesses(seed uint64) {
 		x.refuse(string(c.Inputs.Failure))
 		return
 	}
+	if c.Step != nil && c.Step.Kind.Settles() { // only a share that never voted for its block lacks an answer by now
+		x.refuse(string(command.ErrBadStep))
+		return
+	}
 	x.out.Discard()
 	if x.lacksAnswers = true; x.logged {
 		x.tx.RollBack()

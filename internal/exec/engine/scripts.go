@@ -10,6 +10,7 @@ import (
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 	"lanternfall.example/tallow/internal/script"
 )
@@ -167,6 +168,9 @@ func (h *scriptHost) Call(cmd *command.Command) []byte {
 		voted := h.voted[0]
 		if h.voted = h.voted[1:]; voted.Hash != twophase.HashOfCall(cmd.Args) {
 			panic(scriptStopped(errLeavesPivot))
+		}
+		if !resp.IsSoundValue(voted.Reply) { // release 0.5 logged any, and a deep one would overflow the stack
+			panic(scriptStopped(command.ErrBadStep))
 		}
 		return voted.Reply
 	}

@@ -285,7 +285,12 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	if (c.publishes || c.runsScripts) && in.Err() == nil && in.Len() > 0 {
 		c.decodeCounts(&in)
 	}
-	if in.Err() != nil || in.Len() > 0 {
+	if c.StepHeader != nil && len(c.Commands) == 0 { // release 0.5 could log a Finish with inputs, which it has no use for
+		c.countsBytes = in.Len()
+	} else if in.Len() > 0 {
+		return ErrBadPayload
+	}
+	if in.Err() != nil {
 		return ErrBadPayload
 	}
 	if c.RequestID != nil && c.StepHeader == nil && (len(c.Commands) == 0 || !c.Commands[0].HasKey) {

@@ -1,7 +1,6 @@
 package twophase
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -72,7 +71,7 @@ func (s *Step) isSound(share *command.Call) bool {
 		return s.ID == nil && !slices.ContainsFunc(share.Commands, func(cmd command.Command) bool { return !MayPeek(&cmd) })
 	case Decide:
 		if s.IsTrial {
-			return s.ID == nil
+			return s.ID == nil && len(s.Endings) == 0
 		}
 		if s.IsOpen {
 			return (s.ID != nil || !share.HasEffect()) && s.ownsID() && len(s.Writers) > 0 && len(s.Refusal)+len(s.Endings) == 0 && !s.MayLag
@@ -92,23 +91,21 @@ func (s *Step) isSound(share *command.Call) bool {
 }
 
 func hasBadVote(e Ending) bool {
-	return slices.ContainsFunc(e.Voted, func(voted VotedCall) bool { return !isOneValue(voted.Reply) })
-}
-
-func isOneValue(reply []byte) bool {
-	_, rest, ok := resp.CutValue(reply)
-	return ok && len(rest) == 0
+	return slices.ContainsFunc(e.Voted, func(voted VotedCall) bool { return !resp.IsSoundValue(voted.Reply) })
 }
 
 func (s *Step) ownsID() bool { return s.ID == nil || clustermap.SlotOf(s.Key) == s.Slot }
 
-var standIn = resp.AppendOK(nil)
-
-// hasWholeReply keeps a reply that no client could read from being stored.
+// hasWholeReply guards the links that gateways share among their clients, since a retry may fetch the stored reply over one.
+// That reply must be one value, and must not pass for the node's own redirect, or its call to send again.
 func (s *Step) hasWholeReply(commands int) bool {
-	reply := s.Refusal
-	if len(reply) == 0 && (len(s.Around) == 1 || len(s.Around) == commands+1) {
-		reply = bytes.Join(s.Around, standIn)
+	pieces := s.Around
+	if len(s.Refusal) > 0 {
+		pieces = [][]byte{s.Refusal}
 	}
-	return isOneValue(reply)
+	if len(pieces) != 1 && len(pieces) != commands+1 || !resp.IsSoundValue(pieces...) {
+		return false
+	}
+	refusal := command.RefusalIn(pieces[0])
+	return refusal != command.Redirected && !refusal.InvitesRetry()
 }
