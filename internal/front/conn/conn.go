@@ -50,6 +50,8 @@ type Conn struct {
 	heldBack           bool // input was left unparsed because the connection was paused
 	stopped            bool // no more requests are run, and input is thrown away
 	inputEnded         bool
+	// hasBegun says that the client has sent more than a greeting.
+	hasBegun bool
 
 	// What the next command waits for, if anything: an overload since pushedBackAt, its script, or users that are in doubt.
 	pushedBackAt    time.Duration

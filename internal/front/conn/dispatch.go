@@ -39,6 +39,7 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	if parsed.Spec != nil {
 		err = cmp.Or(c.session.CheckAccess(parsed.Spec), err)
 	}
+	c.hasBegun = c.hasBegun || !isGreeting(parsed)
 	var doubt error
 	if c.session.NeedsCheck() || c.doubtWait != nil {
 		var ready bool

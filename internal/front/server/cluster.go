@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"strconv"
+	"strings"
 
 	"lanternfall.example/tallow/internal/front/access"
 	"lanternfall.example/tallow/internal/front/admin"
@@ -75,6 +76,7 @@ func (h *handler) role() topology.Role {
 
 // extension answers TALLOW, which extends RESP for Tallow's own client, gateway and adapters.
 // A subcommand replies OK unless stated. Package conn handles PIPELINE, AFTER and FROM.
+// TAGGED, RUNS, CONCURRENT, PIECES, EDGE and RELAY change the connection's mode, which only its greeting may do.
 //
 // Order:
 //
@@ -135,6 +137,8 @@ func (h *handler) role() topology.Role {
 func (h *handler) extension(op *conn.Call, parsed *command.Command) {
 	args := parsed.Args
 	switch subcommand := session.Subcommand(args); {
+	case conn.IsMode(subcommand) && h.conn.HasBegun():
+		op.Refuse("ERR TALLOW " + strings.ToUpper(subcommand) + " must come before a connection's first command, other than those of logging in")
 	case subcommand == "tagged" && len(args) == 2:
 		h.conn.TagReplies()
 		op.Answer(resp.AppendOK(op.Reply.Body))

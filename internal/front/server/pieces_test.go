@@ -17,11 +17,10 @@ func TestReplyThatIsSentInPiecesIsNotHeldTwice(t *testing.T) {
 		return stats.TotalAlloc
 	}
 	value := strings.Repeat("abc", size/3)
-	c := start(t, variants[0], conn.Config{BufferBytes: 8 * size}, newFakeBackend()).dial()
-	c.converse("TALLOW PIECES", "+OK")
-	c.send("SET b " + value)
-	c.expect("+OK")
-	c.converse("TALLOW TAGGED", "+OK")
+	f := start(t, variants[0], conn.Config{BufferBytes: 8 * size}, newFakeBackend())
+	f.dial().converse("SET b "+value, "+OK")
+	c := f.dial()
+	c.converse("TALLOW PIECES", "+OK", "TALLOW TAGGED", "+OK")
 	c.send("GETEX b PERSIST")
 	c.expect(":0", "-LONG")
 	next := func() string {
