@@ -265,6 +265,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) error {
 	n.tasks.Go(func() { n.keepMapSaved(life) })
 	n.tasks.Go(func() { n.keepPeerMarksSaved(life) })
 	n.tasks.Go(func() { n.keepUsersCurrent(life) })
+	n.tasks.Go(func() { n.reviewTickets(life) })
 	n.tasks.Go(func() { n.freeSpaceAside(life) })
 	n.tasks.Go(func() { n.edge.run(life) })
 	n.tasks.Go(func() {

@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/front/users"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -31,7 +33,18 @@ func (n *Node) grantTicket(conn *peer.Conn) error {
 		}
 		certificate = shown.Certificate[0]
 	}
-	return conn.WriteFrame(wire.AppendBytes(wire.AppendBytes(nil, n.users.NewTicket(conn.Remote().Sender)), certificate))
+	return conn.WriteFrame(wire.AppendBytes(wire.AppendBytes(nil, n.users.NewTicket(conn.Remote().Sender, conn.IsAdmitted)), certificate))
+}
+
+// reviewTickets has the logins by ticket checked again after each change of the node's secrets or authorities, until ctx ends.
+func (n *Node) reviewTickets(ctx context.Context) {
+	reviewed := n.config.Credentials
+	for sleep.For(ctx, time.Second) {
+		if now := n.config.Credentials.Current(); !slices.Equal(now.Secrets(), reviewed.Secrets()) || now.TLS != reviewed.TLS {
+			reviewed = now
+			n.users.Enforce(ctx)
+		}
+	}
 }
 
 func (n *Node) fetchTicket(ctx context.Context, address string) (ticket string, certificate []byte, err error) {

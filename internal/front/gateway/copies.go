@@ -30,10 +30,12 @@ func (g *gateway) keepCopies(config Config) {
 }
 
 // check passes once each copy that was asked for has been ready, or can't be. A later fill takes no gateway out of service, since all may need one together.
-func (c *copier) check(keys []string) error {
-	for _, status := range c.Status() {
+func (c *copier) check(keys []string) error { return checkCopies(c.Status(), keys) }
+
+func checkCopies(all []keeper.Status, keys []string) error {
+	for _, status := range all {
 		if slices.Contains(keys, status.Key) && !status.HasBeenReady && status.Obstacle == nil {
-			return fmt.Errorf("the copy of %q is %v", status.Key, status.Phase)
+			return fmt.Errorf("a copy is %v", status.Phase) // its port asks for no password, so this names no key
 		}
 	}
 	return nil

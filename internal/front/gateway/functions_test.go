@@ -195,7 +195,7 @@ func TestFunctionsFollowTheirCallersPermissions(t *testing.T) {
 	gateway := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})
 	admin := connect(t, gateway)
 	admin.deploy(1)
-	admin.script("ACL SETUSER player on >secret ~k +fcall +incrby +multi +exec +function|list +function|unheard => +OK")
+	admin.script("ACL SETUSER player on >secret ~k +fcall +incrby +multi +exec +function|list => +OK")
 	for _, address := range []string{gateway, cluster.Primary("k").Addr} {
 		admin.script("DEL k => :...")
 		connect(t, address).script("AUTH player secret => +OK", "FCALL add 1 k => :1", "FCALL undeclared 0 k => :2", "FUNCTION LIST LIBRARYNAME x => *[]",
@@ -207,6 +207,10 @@ func TestFunctionsFollowTheirCallersPermissions(t *testing.T) {
 	admin.script("ACL SETUSER player >rotated => +OK")
 	player.script("EXEC => *[:3]", "MULTI => +OK", "FCALL add 1 k => +QUEUED")
 	admin.script("ACL SETUSER player -fcall +eval => +OK")
+	player.script("EXEC => -EXECABORT...")
+	admin.script("ACL SETUSER player +fcall|add => +OK")
+	player.script("MULTI => +OK", "FCALL add 1 k => +QUEUED")
+	admin.script("ACL SETUSER player -fcall => +OK")
 	player.script("EXEC => -EXECABORT...")
 }
 

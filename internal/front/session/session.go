@@ -78,8 +78,8 @@ type Session struct {
 	login            acl.Login
 	// loginInDoubt says that the login has been checked only against users that were in doubt.
 	loginInDoubt bool
-	// byTicket says that the client is another node, whose user is in no table.
-	byTicket bool
+	// isStillMember is set if the client is another node, which has logged in with a ticket as a user who is in no table.
+	isStillMember func() bool
 
 	protocol                      resp.Protocol
 	name, library, libraryVersion string

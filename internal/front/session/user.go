@@ -1,7 +1,6 @@
 package session
 
 import (
-	"bytes"
 	"strings"
 
 	"lanternfall.example/tallow/internal/front/users"
@@ -50,7 +49,7 @@ func (s *Session) become(user *acl.User) {
 // logOut makes the client the default user, if that needs no password, or else a stranger.
 func (s *Session) logOut() {
 	s.host.config.Users.CheckLease()
-	s.users, s.byTicket = s.host.config.Users.Current(), false
+	s.users, s.isStillMember = s.host.config.Users.Current(), nil
 	if user := s.users.Table[acl.Default]; user.IsOpen() {
 		s.login, _ = user.LogIn(nil)
 		s.loginInDoubt = s.users.Doubt != nil
@@ -63,8 +62,8 @@ func (s *Session) logOut() {
 // logIn returns the error to reply, or else has changed the user.
 func (s *Session) logIn(name string, password []byte) error {
 	current := s.host.config.Users.Current()
-	if holder := s.host.config.Users.Redeem(name, password); holder != nil {
-		s.users, s.login, s.loginInDoubt, s.byTicket = current, acl.Login{}, false, true
+	if holder, isAdmitted := s.host.config.Users.Redeem(name, password); holder != nil {
+		s.users, s.login, s.loginInDoubt, s.isStillMember = current, acl.Login{}, false, isAdmitted
 		s.become(holder)
 		return nil
 	}
@@ -73,7 +72,7 @@ func (s *Session) logIn(name string, password []byte) error {
 	case current.Doubt != nil && (!current.Presumed && !current.Open || user == nil):
 		return current.Doubt
 	case admitted:
-		s.users, s.login, s.loginInDoubt, s.byTicket, s.refused.user = current, login, current.Doubt != nil, false, false
+		s.users, s.login, s.loginInDoubt, s.isStillMember, s.refused.user = current, login, current.Doubt != nil, nil, false
 		s.become(user)
 		return nil
 	case user == nil && current.Incomplete != nil:
@@ -86,8 +85,14 @@ func (s *Session) logIn(name string, password []byte) error {
 // LagsUsers reports whether FollowUsers has something to take up.
 func (s *Session) LagsUsers() bool { return s.user != nil && s.users != s.host.config.Users.Current() }
 
-// FollowUsers takes up the latest rules of the client's user. It reports false if that has been deleted, which leaves a stranger.
+// FollowUsers takes up the latest rules of the client's user. It reports false if that has been deleted, or if its ticket's
+// secret has been dropped, which leaves a stranger.
 func (s *Session) FollowUsers() (exists bool) {
+	if s.isStillMember != nil && !s.isStillMember() {
+		s.isStillMember = nil
+		s.become(nil)
+		return false
+	}
 	if !s.LagsUsers() {
 		return true
 	}
@@ -102,7 +107,7 @@ func (s *Session) FollowUsers() (exists bool) {
 
 // findUser returns the user of the session's login, or nil if that has been deleted or should not have been admitted.
 func (s *Session) findUser() *acl.User {
-	if s.byTicket {
+	if s.isStillMember != nil {
 		return s.user
 	}
 	if s.loginInDoubt {
@@ -127,7 +132,7 @@ func (s *Session) reviewBlock(before *acl.User) {
 	for i := range queued.Commands {
 		cmd := &queued.Commands[i]
 		isScript := cmd.Spec.Is(command.RunsScript)
-		if isScript && bytes.Equal(before.ForScripts(), s.user.ForScripts()) {
+		if isScript && s.user.HasPermissionsOf(before) {
 			continue // it was allowed as it was sent, and may be queued in another form, as FCALL is
 		}
 		denial := s.user.CheckWith(&meter, cmd, false)

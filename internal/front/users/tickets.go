@@ -20,20 +20,22 @@ const ticketLife = 10 * time.Second
 var ticketHolder, _ = acl.Superuser(TicketUser)
 
 // NewTicket returns a password that is good for one login. It begins with the name of its holder.
-func (d *Directory) NewTicket(holder string) string {
+// The login lasts for as long as isAdmitted says that what got the ticket would get another.
+func (d *Directory) NewTicket(holder string, isAdmitted func() bool) string {
 	ticket := holder + ":" + rand.Text()
 	digest := sha256.Sum256([]byte(ticket)) // so that the time of a look-up says nothing of it
-	d.tickets.Store(digest, true)
+	d.tickets.Store(digest, isAdmitted)
 	time.AfterFunc(ticketLife, func() { d.tickets.Delete(digest) })
 	return ticket
 }
 
-// Redeem uses up a ticket, and returns the user as whom it logs in. It returns nil for any other login.
-func (d *Directory) Redeem(name string, password []byte) *acl.User {
+// Redeem uses up a ticket, and returns the user as whom it logs in, and its test of admission. It returns nil for any other login.
+func (d *Directory) Redeem(name string, password []byte) (holder *acl.User, isAdmitted func() bool) {
 	if name == TicketUser {
-		if _, isGood := d.tickets.LoadAndDelete(sha256.Sum256(password)); isGood {
-			return ticketHolder
+		stored, _ := d.tickets.LoadAndDelete(sha256.Sum256(password))
+		if isAdmitted, isGood := stored.(func() bool); isGood && isAdmitted() {
+			return ticketHolder, isAdmitted
 		}
 	}
-	return nil
+	return nil, nil
 }

@@ -101,7 +101,6 @@ func (s *selector) applyCommandRule(rule string) error {
 	case command.IsLeftOut(name):
 	case spec == nil:
 		return errUnknownCommand
-	case isAboutFunctions(spec) && hasWord && checkWord(spec, word, allowed) != nil: // stored rules must stay readable
 	case spec.Level > clustermap.Level5 && !isAboutFunctions(spec):
 		// Gateways of release 0.4 serve at level 6 too, and take a user whose rules they can't read for one without rights.
 		if hasOwnRules(spec) || !allowed {
@@ -134,7 +133,23 @@ func isAboutFunctions(spec *command.Spec) bool {
 
 var functionSpec = Named("function").Spec
 
-// checkWord admits a subcommand, and the first argument of any other command in a rule that allows it.
+// withoutVoidRules returns stored rules but for those that name no subcommand of FUNCTION, or no possible function.
+// Releases up to 0.5 took them.
+func withoutVoidRules(rules []string) (kept []string) {
+	for _, rule := range rules {
+		if inner, isSelector := strings.CutPrefix(rule, "("); isSelector {
+			kept = append(kept, "("+strings.Join(withoutVoidRules(strings.Fields(strings.TrimSuffix(inner, ")"))), " ")+")")
+			continue
+		}
+		name, word, hasWord := strings.Cut(strings.TrimLeft(rule, "+-"), "|")
+		if spec := command.Lookup([]byte(name)); !hasWord || spec == nil || !isAboutFunctions(spec) || checkWord(spec, word, rule[0] == '+') == nil {
+			kept = append(kept, rule)
+		}
+	}
+	return kept
+}
+
+// checkWord admits a subcommand, a function's name, and the first argument of any other command in a rule that allows it.
 func checkWord(spec *command.Spec, word string, allowed bool) error {
 	subcommands := spec.Subcommands()
 	switch first, _, isNested := strings.Cut(word, "|"); {
@@ -142,7 +157,7 @@ func checkWord(spec *command.Spec, word string, allowed bool) error {
 		return errNestedWord
 	case word == "" || len(word) > maxWordBytes:
 		return errSyntax
-	case slices.Contains(subcommands, word), allowed && len(subcommands) == 0 && !isNested:
+	case slices.Contains(subcommands, word), (allowed || spec.CallsFunction()) && len(subcommands) == 0 && !isNested:
 		return nil
 	}
 	return errUnknownCommand

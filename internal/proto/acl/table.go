@@ -51,7 +51,7 @@ func (t Table) DecodePart(users clustermap.Users) (Table, error) {
 		}
 		user := t[record.Name]
 		if user == nil || user.made != record.Made || !slices.Equal(user.rules, record.Rules) {
-			if user, err = NewUser(record.Name, record.Rules...); err != nil {
+			if user, err = NewUser(record.Name, withoutVoidRules(record.Rules)...); err != nil {
 				user, err = NewUser(record.Name)
 			}
 			if err != nil {

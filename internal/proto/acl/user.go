@@ -77,6 +77,11 @@ func (u *User) With(rules ...string) (*User, error) {
 	return NewUser(u.Name, slices.Concat(u.rules, rules)...)
 }
 
+// HasPermissionsOf reports whether two users have the same rules for commands, keys and channels.
+func (u *User) HasPermissionsOf(other *User) bool {
+	return slices.EqualFunc(u.selectors, other.selectors, func(a, b selector) bool { return slices.Equal(a.rules(), b.rules()) })
+}
+
 // joinSelectors makes one rule of a selector that is spread over several.
 func joinSelectors(rules []string) (joined []string, err error) {
 	for len(rules) > 0 {

@@ -22,9 +22,12 @@ type Conn struct {
 	stream net.Conn // socket, or TLS over it
 	remote Hello
 
-	admission admission
-	review    atomic.Pointer[time.Timer]
-	closed    atomic.Bool
+	admission   admission
+	credentials Credentials
+	// verifiedBy is the latest renewal that has been found to trust the other end.
+	verifiedBy atomic.Pointer[tls.Config]
+	review     atomic.Pointer[time.Timer]
+	closed     atomic.Bool
 
 	frames frameReader
 	batch  [][]byte

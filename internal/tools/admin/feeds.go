@@ -92,7 +92,7 @@ func (c *Client) feeds(ctx context.Context, cluster *Cluster) (statuses []FeedSt
 
 // Summary is the line of text for a status.
 func (f FeedStatus) Summary() string {
-	subject := strings.Join(f.Patterns, " ")
+	subject := strings.Trim(fmt.Sprintf("%q", f.Patterns), "[]")
 	if f.OnlyExpired {
 		subject = "expiries of " + subject
 	}
