@@ -99,13 +99,15 @@ func (q *partitionQueue) mustRunAgain(r *request) bool {
 // reject fails a request that the node has refused for good, as with OOM. The node then refuses what its stream sent
 // behind it. That is no reason to rest, but more may be rejected, so the queue starts again with one request at a time.
 // But nothing may pass a request whose data is withheld, or a write in doubt, since its caller may send it again.
+// So may the client of an edge after any refusal, as it does under a new ID if the old one has expired.
 func (q *partitionQueue) reject(r *request, cause error) {
 	q.noteServed()
-	if r.stream != noStream && !errors.Is(cause, ErrIDReused) { // that stops nothing, and an adapter's look-ups draw it by the thousand
+	stopsRun := r.stream != noStream && !errors.Is(cause, ErrIDReused) // that stops nothing, and an adapter's look-ups draw it by the thousand
+	if stopsRun {
 		q.round.rejected, q.window = q.inFlight > 0, 1
 	}
 	q.noteError(r, cause)
-	if r.isInDoubt() || r.isWithheldBy(cause) || r.decides {
+	if r.isInDoubt() || r.isWithheldBy(cause) || r.decides || stopsRun && r.turn.InRuns {
 		q.giveUp(r, cause, errOutOfTurn)
 		return
 	}

@@ -98,7 +98,10 @@ func (q *partitionQueue) reachPlaceholder(r *request) {
 	if r.prev != nil || r.abortCause != nil || q.awaitsUnread(r) {
 		return
 	}
-	for p := r.place; r != nil && r.place == p && !p.holders[r]; r = r.next {
+	for p := r.place; r != nil && r.place == p; r = r.next {
+		if p.holders[r] { // it had its turn before the next had joined the queue
+			continue
+		}
 		p.holders[r] = true
 		if p.waiting--; p.waiting == 0 {
 			go p.start()

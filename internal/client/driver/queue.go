@@ -89,6 +89,7 @@ type run struct {
 	reads    int     // the ones that hold writes
 	scripts  int     // those of them that are scripts
 	pinned   int     // and the pinned reads
+	pops     int     // and those that mayBeFenced
 	heard    instant // when they last made progress
 	probeAt  instant // when to ask a backup, if they make no more
 }
@@ -277,7 +278,7 @@ func (q *partitionQueue) send(r *request, now instant) {
 // holdsUp reports whether a write must wait for a request in flight.
 func (q *partitionQueue) holdsUp(write *request) bool {
 	followsRead := q.reads > q.scripts || q.reads > 0 && !write.taking.IsScript
-	return followsRead && !broken.Rule("D3 a write does not wait for a read") ||
+	return followsRead && !broken.Rule("D3 a write does not wait for a read") || q.pops > 0 && !write.mayBeFenced() ||
 		q.inFlight > 0 && write.dependency == awaitsWrite && !broken.Rule("D4 a push does not wait for its data")
 }
 
@@ -362,6 +363,9 @@ func (q *partitionQueue) count(r *request, change int) {
 	if r.isPinned() {
 		q.pinned += change
 	}
+	if r.mayBeFenced() {
+		q.pops += change
+	}
 }
 
 // fail ends one request. Unless the whole queue ends, or the node has merely refused it, use giveUp.
@@ -369,6 +373,7 @@ func (q *partitionQueue) fail(r *request, cause error) {
 	if r.state == inFlight {
 		q.abandon(r)
 	}
+	r.handOverFences()
 	q.remove(r)
 	q.client.finishUnanswered(r, cause)
 }

@@ -187,6 +187,8 @@ type ordering struct {
 	pinning    pinning
 	// place is that of a placeholder, or of a Decide in a stream.
 	place *streamPlace
+	// strays are the fences of the pops behind it that have been given up in doubt (resolve.go).
+	strays []resolution
 	// abortCause is set once the client has given up on it or on an earlier request of its stream. It is not sent from then on.
 	abortCause error
 }

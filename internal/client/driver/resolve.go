@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -12,6 +13,41 @@ import (
 // node may refuse it. Giving it up could lose what it has popped. So the client resolves it, by sending a harmless command,
 // a fence, under the same request ID. Whichever of the two the log has first keeps the ID, and the other gets IDREUSED.
 // So either the pop never runs, even if a copy is still on its way, or it has run, and sending it again only fetches its reply.
+//
+// That IDREUSED stops nothing, so a late copy of a request behind the pop would run without it. The pops behind it are
+// therefore fenced first. No other write is sent until it has its reply, since a fence would spoil that one's ID for a retry.
+
+// mayBeFenced reports whether it is a pop under an ID of the client's own.
+func (r *request) mayBeFenced() bool { return r.taking.Takes && r.idKind == ownID }
+
+// fences returns those of the request and of its strays, in the order in which they were sent.
+func (r *request) fences() []resolution {
+	if !r.mayBeFenced() || !r.isInDoubt() && r.state != inFlight {
+		return r.strays
+	}
+	return append([]resolution{{key: bytes.Clone(r.key), id: bytes.Clone(r.id), ownID: true}}, r.strays...)
+}
+
+// handOverFences is for a request that is about to fail, in case one before it is resolved later.
+func (r *request) handOverFences() {
+	if r.stream != noStream && r.prev != nil && r.prev.stream == r.stream {
+		r.prev.strays = append(r.prev.strays, r.fences()...)
+	}
+}
+
+// fencesBehind returns those that must precede the request's own.
+func (r *request) fencesBehind() []resolution {
+	if r.stream == noStream || r.idKind != ownID {
+		return nil
+	}
+	fences := slices.Clone(r.strays)
+	for later := r.next; later != nil; later = later.next {
+		if later.stream == r.stream {
+			fences = append(fences, later.fences()...)
+		}
+	}
+	return fences
+}
 
 // end fails a request that will not be sent again in its turn, unless it can be resolved.
 // It then keeps its place, so that its context and time still end it and nothing of its stream passes it.
@@ -24,6 +60,7 @@ func (q *partitionQueue) end(r *request, cause error) {
 		r.state = resolving
 		ctx, r.stopResolving = context.WithCancel(context.Background())
 		s := resolution{client: q.client, request: r, cause: cause, key: bytes.Clone(r.key), id: bytes.Clone(r.id), ownID: r.idKind == ownID}
+		s.behind = r.fencesBehind()
 		s.fetch = newRepeat(r.wire, r.id, r.slot, r.commands)
 		s.fetch.guarded, s.fetch.inPieces = r.guarded, r.inPieces
 		go s.run(ctx)
@@ -51,11 +88,16 @@ type resolution struct {
 	cause   error    // of its failure, if it has not run
 	key, id []byte
 	ownID   bool
+	behind  []resolution // only their fences are sent
 	fetch   *request
 }
 
 func (s *resolution) run(ctx context.Context) {
 	var reply Reply
+	for _, fence := range slices.Backward(s.behind) { // whatever the answer, that pop can't run any more
+		fence.client = s.client
+		_ = fence.askUntilAnswered(ctx)
+	}
 	err := s.askUntilAnswered(ctx)
 	hasRun := errors.Is(err, ErrIDReused)
 	if hasRun {

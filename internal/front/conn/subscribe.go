@@ -6,6 +6,7 @@ import (
 
 	"lanternfall.example/tallow/internal/front/access"
 	"lanternfall.example/tallow/internal/front/admin"
+	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/front/subscriber"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -126,6 +127,8 @@ var subscribeSpecs = []*command.Spec{specOf("subscribe"), specOf("psubscribe"), 
 func (c *Conn) unsubscribe(op *Call, change subscriber.Change) {
 	p := c.openPushes(op)
 	reply := p.Unsubscribe(change)
+	op.Partition, op.GiveUp = pipeline.NoPartition, func() {} // the hubs have a limit of their own
+	op.Begin(0, false)                                        // so that a pop waits for its reply
 	go func() {
 		p.AwaitHubs()
 		c.Post(func() { op.AnswerRendered(reply) })

@@ -40,6 +40,8 @@ type lane struct {
 	copy    *keeper.Copy
 	sent    keeper.Sent
 	readAt  time.Duration
+	// waiting counts the commands that have chosen the lane, and still wait in their pipeline. A new lane would know nothing of them.
+	waiting int
 }
 
 // A handedBack is a call, with its error if it has ended.
@@ -54,7 +56,7 @@ func (h *handler) laneAt(c *keeper.Copy) *lane {
 	if at := slices.IndexFunc(h.lanes, func(l *lane) bool { return l.copy == c }); at >= 0 {
 		return h.lanes[at]
 	}
-	h.lanes = slices.DeleteFunc(h.lanes, func(l *lane) bool { return !l.isRecent() && l.IsEmpty() })
+	h.lanes = slices.DeleteFunc(h.lanes, func(l *lane) bool { return !l.isRecent() && l.waiting == 0 && l.IsEmpty() })
 	h.lanes = slices.Insert(h.lanes, 0, &lane{handler: h, copy: c})
 	return h.lanes[0]
 }
@@ -126,8 +128,9 @@ func (l *lane) start(op *conn.Call, parsed *command.Command, kind copies.Kind, p
 		l.submit(op, kind, pull)
 		return
 	}
+	l.waiting++
 	op.Resume = func(refusal error) {
-		if refusal != nil {
+		if l.waiting--; refusal != nil {
 			l.handler.relay(op).Receive(nil, refusal)
 		} else {
 			l.submit(op, kind, pull)

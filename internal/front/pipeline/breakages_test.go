@@ -14,6 +14,8 @@ var breakages = []string{
 	"C2 old writes start",
 	"C2 pops start without their client",
 	"C2 a hang-up drops everything",
+	"C3 a pop passes the replies of its partition",
+	"C4 a redirect holds back no spanning command",
 	"C4 a follower's refusal holds nothing back",
 	"C4 commands that are bound to be refused are passed",
 	"C4 a refusal counts as read once it is in the output",

@@ -91,9 +91,7 @@ func (w *world) checkRefusals() (err error) {
 	for _, r := range w.all {
 		hasCause := false
 		w.unseenBy(r, func(earlier *request) {
-			// A drain ends a chain of refusals for good, even if the rest of a declared pipeline is still to come.
-			endedChain := earlier.group >= 0 && earlier.group != r.group && w.all[earlier.group].inDrain && !earlier.inDrain
-			if !endedChain && mustStop(earlier, r) && r.logged.happened() && (earlier.reply != command.InDoubt || earlier.returned.before(r.logged) || earlier.partition != r.partition) {
+			if mustStop(earlier, r) && r.logged.happened() && (earlier.reply != command.InDoubt || earlier.returned.before(r.logged) || earlier.partition != r.partition) {
 				err = cmp.Or(err, fmt.Errorf("rule 4 or 5: %v ran behind %v", r, earlier))
 			}
 			hasCause = hasCause || w.mayStop(earlier, r)
@@ -126,9 +124,9 @@ func mustStop(earlier, r *request) bool {
 	switch {
 	case !earlier.failed():
 		return false
-	case earlier.kind == spanningWrite && earlier.refused():
+	case earlier.refused() && (!isElsewhere || earlier.kind == spanningWrite || r.kind == spanningWrite && earlier.kind != message):
 		return true
-	case earlier.refused() && !isElsewhere && r.kind != spanningWrite, withholdsData && !isElsewhere && r.kind.isWrite() && r.kind != spanningWrite:
+	case withholdsData && r.kind.isWrite() && (!isElsewhere || r.kind == spanningWrite):
 		return true
 	case r.kind == message:
 		return earlier.kind.isWrite()
@@ -159,7 +157,7 @@ func (w *world) opensPipeline(r *request) bool {
 // Rule 4: if the first reply of a pipeline invites a retry, none of its plain writes has run or will.
 func (w *world) checkFirstReplies() error {
 	for i, first := range w.all {
-		if i > 0 && !w.all[i-1].left.before(first.arrived) || first.group >= 0 && first.group != i || !first.reply.InvitesRetry() || first.renamed {
+		if i > 0 && !w.all[i-1].left.before(first.arrived) || !first.reply.InvitesRetry() || first.renamed {
 			continue
 		}
 		for _, later := range w.all[i+1:] {
@@ -183,8 +181,8 @@ func (w *world) checkWaits() (err error) {
 			switch {
 			case r.kind == message, r.kind == push && !samePartition && earlier.kind != push:
 				mustWait = earlier.kind.isWrite()
-			case r.kind == pop && earlier.kind == longRange:
-				mustWait = !earlier.Is(unawaited)
+			case r.kind == pop && r.logged.before(waitsUntil):
+				err = cmp.Or(err, fmt.Errorf("rule 3: %v started before the reply of %v", r, earlier))
 			case r.kind.isWrite() && samePartition:
 				mustWait = earlier.kind.returnsData() && (r.kind != increment || !earlier.IsAssured()) || earlier.kind == pop
 			}

@@ -54,6 +54,8 @@ const (
 	Script
 	// Increment adds to a score.
 	Increment
+	// Trim only shortens its one key, or sets when that expires.
+	Trim
 	// Range says that its reply may be streamed.
 	Range
 	// Message is a PUBLISH.
@@ -83,6 +85,8 @@ const (
 	barsQueue
 	// awaitsWrites has been given to AwaitWrites.
 	awaitsWrites
+	// behindDoubt has run, or may yet, behind a spread block that has ended in doubt.
+	behindDoubt
 	// cancelled has been given to Owner.Cancel.
 	cancelled
 )

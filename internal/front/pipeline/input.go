@@ -27,7 +27,7 @@ const (
 	caughtUp readState = iota
 	// behind: some has not.
 	behind
-	// draining: all input is refused, and no reply leaves, until nothing is left unanswered.
+	// draining: all input is refused, and no reply leaves but for a pop's sake, until nothing is left unanswered.
 	draining
 )
 
@@ -66,7 +66,7 @@ type input struct {
 	undelivered uint64
 	// causedAt is when a command was last refused in its own right, or such a refusal Sent, and followedAt when a follower's was.
 	causedAt, followedAt time.Duration
-	// drained is the last command of the latest drain, or of a declared pipeline that began in it. No later command follows that.
+	// drained is the last command of the latest drain. No later command follows that, except in its declared pipeline.
 	drained uint64
 	// failedDrain is how long the latest drain had, if that was not enough.
 	failedDrain time.Duration
@@ -147,10 +147,10 @@ func (p *Pipeline) BeforeSending(now time.Duration, heldBack bool) bool {
 	if p.reading == draining {
 		isDone := backlog.IsEmpty && p.open.newest == nil && p.owner.HasDelivered()
 		if !isDone && now < p.resumeAt && p.client == present {
-			return false
+			return p.owesTaken()
 		}
 		if p.causedAt, p.reading, p.failedDrain = now, behind, p.drainTime(); isDone {
-			p.drained, p.failedDrain = max(p.count, p.declared.last), 0
+			p.drained, p.failedDrain = p.count, 0
 			p.since, p.arrival = p.drained+1, arrival{now, now} // the resends may lie unread when the next reply leaves, and then pass by Arrive
 		}
 	}
@@ -184,7 +184,7 @@ func (p *Pipeline) AfterSending() {
 
 // beginDrain does so if it may. Earlier refusals may still be on their way, as on a full network they always are.
 func (p *Pipeline) beginDrain() {
-	if p.mode == Ordered && p.client == present && p.blocker == nil && !p.declared.has(p.count+1) {
+	if p.mode == Ordered && p.client == present && p.reading != draining && p.blocker == nil && !p.declared.has(p.count+1) {
 		p.reading, p.resumeAt = draining, p.now+p.drainTime()
 	}
 }

@@ -18,7 +18,7 @@ import (
 //	a push            writes of a lower Stage, elsewhere          a worker could pop a job that lacks its data
 //	a message         writes                                      a subscriber could miss what it announces
 //	one that takes    ranges                                      a range that breaks off would lose all later replies
-//	a provisional pop commands to other partitions                its reply could be kept until its client has left
+//	a provisional pop commands, except for repeats of itself      its reply could be kept until its client has left
 //	a hot key's read  writes of its partition, on a busy core     it would go through the log, and slow that core further
 //	any               commands of its partition on another way    see ways.go
 //	any               commands with which a spread block overlaps see spread.go
@@ -167,10 +167,10 @@ func (q *queue) count(c *Command, change int) {
 	}
 }
 
-// enqueue gives a write that waits behind another to the same key that one's stage. So the LTRIM or
-// EXPIRE after each push of a pipeline does not make the next push wait for a commit of its own.
+// enqueue gives a Trim that waits behind a push to its key that one's stage, since it is no job's data. Otherwise
+// a pipeline that pushes to a thousand lists, and caps each, would take a thousand commits.
 func (p *Pipeline) enqueue(c *Command, q *queue) {
-	if count := len(q.waiting); count > 0 && c.Stage != command.NoStage {
+	if count := len(q.waiting); count > 0 && c.Is(Trim) {
 		if last := q.waiting[count-1]; last.key == c.key && last.Stage > c.Stage {
 			p.open.reclassify(c, c.classes&^classOf(c.Stage)|classOf(last.Stage))
 			c.Stage = last.Stage
@@ -258,19 +258,32 @@ func findOwnWrite(c *Command) *Command {
 // findBlocker returns the latest such command, which is likely to be the last to end.
 func (p *Pipeline) findBlocker(c *Command) *Command {
 	for earlier := c.older; earlier != nil; earlier = earlier.older {
-		needs, samePartition := c.needs, earlier.Partition == c.Partition
-		if samePartition {
-			needs &= anyRange // the partition itself keeps the rest in order
+		needs, isOrdered := c.needs, c.isOrderedBehind(earlier)
+		if isOrdered {
+			needs &= anyRange
 		}
 		switch {
 		case p.mode != Ordered && (earlier.Slot != c.Slot || !c.Follows(earlier.whole)): // it is another caller's
 		case earlier.classes&needs != 0:
 			return earlier
-		case samePartition && p.mode == Ordered && earlier.needs&c.needs == c.needs:
+		case isOrdered && p.mode == Ordered && earlier.needs&c.needs == c.needs:
 			return nil // it has done the rest of the waiting
 		}
 	}
 	return nil
+}
+
+// isOrderedBehind reports whether the order that its partition keeps is all that a command needs of an earlier one.
+// That is never so for a spread block, which acts elsewhere too. And a pop needs the earlier reply itself, which a message
+// or a keyspace event can keep back for seconds. Only those of its own stack come in order.
+func (c *Command) isOrderedBehind(earlier *Command) bool {
+	switch {
+	case !earlier.Is(routed), earlier.Partition != c.Partition, c.spread != nil, earlier.spread != nil:
+		return false
+	case c.Provisional && !broken.Rule("C3 a pop passes the replies of its partition"):
+		return c.Alike != 0 && c.Alike == earlier.Alike
+	}
+	return true
 }
 
 // close takes a command out of the open list, and lets go those that have waited for it.

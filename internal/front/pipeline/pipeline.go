@@ -124,7 +124,9 @@ type Pipeline struct {
 	patience int
 
 	replies replyQueue
-	open    openList
+	// lastTaken is the latest plain write that has been answered with what it took.
+	lastTaken uint64
+	open      openList
 	input
 	refusals
 	order
@@ -226,6 +228,9 @@ func (p *Pipeline) Settle(c *Command, outcome command.Refusal, now time.Duration
 
 // Answer says that a settled command's reply is final. One that is streamed holds up later writes until its last piece is Sent.
 func (p *Pipeline) Answer(c *Command, isStreamed bool) {
+	if c.Takes && c.Is(PlainWrite) && c.outcome == command.NotRefused {
+		p.lastTaken = max(p.lastTaken, c.Number)
+	}
 	if isStreamed && c.Is(holdsWrites) {
 		c.state = Streaming
 		p.streams++

@@ -14,8 +14,8 @@ import (
 // having arrived before its reply left.
 //
 //	this reply                                        holds back
-//	MOVED, TRYAGAIN, CLUSTERDOWN, LOADING or UNKNOWN  commands to its partition
-//	any of those but MOVED                            also pushes if it was a write, messages, and commands that span partitions
+//	MOVED, TRYAGAIN, CLUSTERDOWN, LOADING or UNKNOWN  commands to its partition, and those that span partitions
+//	any of those but MOVED                            also pushes if it was a write, and messages
 //	the same, for a command that spans partitions     everything
 //	a limit that withholds data                       everything
 //	a limit that stops any other write                pushes and messages
@@ -50,8 +50,8 @@ type refusals struct {
 	byPartition map[clustermap.PartitionID]record
 	// barrier holds back everything.
 	barrier record
-	// anywhere is the latest command that was refused, other than by a redirect.
-	anywhere uint64
+	// anywhere is the latest command that was refused, other than by a redirect, and inAny the latest of byPartition.
+	anywhere, inAny uint64
 	// failedWrites has the latest write of each stage that did not run, or may not have.
 	failedWrites [command.LastStage + 1]uint64
 	// redirect is that of the latest write to get one, and redirectElsewhere the latest write that was sent to a different node.
@@ -100,14 +100,19 @@ func (p *Pipeline) Admit(c *Command) Refusal {
 }
 
 // AdmitSpan is Admit for a command that concerns several partitions, or one that is not known. A write pauses the pipeline.
+// One that waits for keys of a single partition may have been given to Admit first, and then follows only that one's redirects.
 func (p *Pipeline) AdmitSpan(c *Command) Refusal {
 	c.traits |= spanning
+	refused := p.anywhere
+	if !c.Is(routed) && !broken.Rule("C4 a redirect holds back no spanning command") {
+		refused = max(refused, p.inAny)
+	}
 	if c.Write {
 		p.blocker, c.Stage = c, max(c.Stage, command.DataStage)
 	} else {
 		p.spanningReads++
 	}
-	if !c.InRuns && c.Follows(p.anywhere) || p.followsFailure(c) {
+	if !c.InRuns && c.Follows(refused) || p.followsFailure(c) {
 		c.traits |= follower
 		return outOfTurn
 	}
@@ -168,6 +173,8 @@ func (p *Pipeline) noteOutcome(c *Command) {
 	case command.OutOfTurn:
 		c.traits |= follower
 		p.countRefusal()
+	case command.InDoubt:
+		c.shareDoubt()
 	default:
 	}
 	switch {
@@ -231,7 +238,7 @@ func (p *Pipeline) JoinRun(run *Command, slot clustermap.Slot, stage command.Sta
 	case p.barrier == latest:
 		p.barrier = next
 	case run.Is(routed) && run.Slot == slot && p.byPartition[run.Partition] == latest:
-		p.byPartition[run.Partition] = next
+		p.byPartition[run.Partition], p.inAny = next, next.number
 	default:
 		return false
 	}
@@ -289,7 +296,7 @@ func (p *Pipeline) noteIn(c *Command, partition clustermap.PartitionID, refusal 
 	}
 	own := p.byPartition[partition]
 	own.note(c, refusal)
-	p.byPartition[partition], p.highest = own, max(p.highest, c.Number)
+	p.byPartition[partition], p.inAny, p.highest = own, max(p.inAny, c.Number), max(p.highest, c.Number)
 }
 
 // doomRunning records the refusals that the partition is bound to give the later commands, so that no new one passes those meanwhile.

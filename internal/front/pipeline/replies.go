@@ -38,6 +38,11 @@ func (p *Pipeline) HasUnsentRefusal() bool {
 	return p.replies.head != nil && p.replies.head.Number <= p.highest
 }
 
+// owesTaken reports whether the reply of a pop that has taken effect is still in the queue. Nothing may keep that back.
+func (p *Pipeline) owesTaken() bool {
+	return p.replies.head != nil && p.replies.head.Number <= p.lastTaken
+}
+
 // Awaited returns the Number of the command without whose outcome the next reply can't leave.
 func (c *Command) Awaited() uint64 { return c.whole }
 
@@ -63,7 +68,7 @@ func (p *Pipeline) Sent(now time.Duration) (isRefusal bool) {
 // A Verdict says how the next reply is to be sent.
 type Verdict uint8
 
-// Only a refusal that is the first reply of its pipeline gets another than AsItIs.
+// Outside a drain, only a refusal that is the first reply of its pipeline gets another than AsItIs.
 const (
 	AsItIs Verdict = iota
 	// AsUnknown has it begin with UnknownPrefix.
@@ -81,6 +86,9 @@ const UnknownPrefix = "UNKNOWN this command was refused, but later writes of its
 // that have run. If there may be any, that reply becomes UNKNOWN. Otherwise those that are still unread are refused.
 func (p *Pipeline) Judge(now time.Duration) Verdict {
 	first := p.replies.head
+	if p.reading == draining && !p.owesTaken() {
+		return NotYet
+	}
 	if first.Number != p.opening || broken.Rule("C4 a first refusal is sent as it is") || !first.outcome.InvitesRetry() {
 		return AsItIs
 	}

@@ -5,6 +5,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // A spread block across slots does not pause its connection. It is Waiting in the queue of its first key's partition, its home,
@@ -63,6 +64,9 @@ func (p *Pipeline) findOverlap(c *Command) *Command {
 }
 
 func (c *Command) overlaps(earlier *Command) bool {
+	if c.Takes && earlier.spread != nil && earlier.Partition == c.Partition { // its reply could not be given up: see shareDoubt
+		return true
+	}
 	if c.Slot != earlier.Slot {
 		return earlier.spread.reachesAnyOf(c) && !broken.Rule("C4 a command passes a spread block") ||
 			c.spread.reaches(earlier.Partition) && !broken.Rule("C4 a spread block passes a command")
@@ -96,6 +100,23 @@ func (p *Pipeline) AdmitSpread(c *Command, spread *Spread) Refusal {
 	}
 	return p.Admit(c)
 }
+
+// shareDoubt is for a command that ends in doubt. A spread block may do so after it has committed, if a fault keeps back the reply
+// of another slot, and the commands behind it in its home have run by then. They get UNKNOWN too, as they would behind a write
+// in the log. A client that sends the block again under its ID then sends those again as well.
+func (c *Command) shareDoubt() {
+	for later := c.nextReply; c.spread != nil && later != nil; later = later.nextReply {
+		if later.Is(routed) && later.Partition == c.Partition && later.Follows(c.Number) && !later.Takes {
+			later.traits |= behindDoubt
+		}
+	}
+}
+
+// IsBehindDoubt reports whether the command has a result that must be replaced by [ErrBehindDoubt].
+func (c *Command) IsBehindDoubt() bool { return c.Is(behindDoubt) && c.outcome == command.NotRefused }
+
+// ErrBehindDoubt is the reply of such a command.
+const ErrBehindDoubt command.Error = "UNKNOWN this command was sent behind a block whose outcome is not known, and may have run"
 
 // Retry follows a change in a spread block that was NotReady.
 func (p *Pipeline) Retry(partition clustermap.PartitionID) {

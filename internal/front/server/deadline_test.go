@@ -94,7 +94,7 @@ func TestPopIsImpatientOnlyIfAResendWouldRepeatAnUpdate(t *testing.T) {
 		impatient bool
 	}{
 		"alone":            {[]string{"SET a 1 GET"}, false},
-		"behind a write":   {[]string{"SET a 1", "SET a 2 GET"}, true},
+		"behind a write":   {[]string{"SET b 1", "SET a 2 GET"}, true},
 		"before a write":   {[]string{"SET a 1 GET", "SET b 1"}, true},
 		"write with an ID": {[]string{"SET a 1 GET", once("SET b 1")}, false},
 		"block that takes": {[]string{"MULTI", "GET a", "DEL a", "EXEC"}, false},

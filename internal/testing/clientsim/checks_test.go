@@ -89,8 +89,6 @@ func (c *call) checkOrder(later *call) (brokenRule string) {
 		}
 	case place > laterPlace && (isBehind || c.outcome() == answered):
 		return "D3 two writes changed places"
-	case c.outcome() == inDoubt && later.outcome() == inDoubt && c.world.fenced[c.key]:
-		// The driver has withdrawn a pop in doubt, and the late copy of a write behind it has then arrived. Both may do anything.
 	case isBehind && (c.outcome() == refused || c.outcome() == inDoubt && changesData(c.name) && place < 0):
 		return "D3 a write ran behind a request that failed"
 	}

@@ -275,7 +275,7 @@ func (p *partition) apply(r *request) {
 	}
 	reply := fmt.Sprint(":", len(p.history))
 	if r.name == "EXISTS" {
-		reply, w.fenced[r.key] = ":1", r.id != "" || w.fenced[r.key]
+		reply = ":1"
 	}
 	if r.inBlock {
 		reply = "*1\r\n" + reply

@@ -46,8 +46,6 @@ type world struct {
 	watches     []func()
 	// limited has the keys of the writes that a limit has stopped as they were applied.
 	limited map[string]bool
-	// fenced has those of the pops whose request IDs the driver has used up.
-	fenced map[string]bool
 
 	client *driver.Client
 	hasIDs bool
@@ -105,7 +103,7 @@ func (w *world) causeFault() {
 func newWorld(seed uint64) *world {
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0)), isCalm: seed%16 == 15, hasIDs: seed%8 != 3, version: 1, attempts: map[string][]attempt{},
-		limited: map[string]bool{}, fenced: map[string]bool{},
+		limited: map[string]bool{},
 	}
 	for id := range w.partitions {
 		w.partitions[id] = &partition{id: id, primary: id, replies: map[string]storedReply{}, limited: map[string]bool{}}
