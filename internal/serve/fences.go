@@ -70,9 +70,7 @@ func (a *admission) followsFenced(p *pending) bool {
 		}
 	}
 	for _, o := range r.inflight.offers {
-		if !o.isDelivered {
-			note(fencedEntry{flow: flowKey(o.Request, lockedKey), number: o.Number, pop: o.lock.Attempt})
-		}
+		note(fencedEntry{flow: flowKey(o.Request, lockedKey), number: o.Number, pop: o.lock.Attempt})
 	}
 	if a.gate != nil && a.gate.epoch == r.Epoch() {
 		for _, earlier := range a.gate.fenced {

@@ -5,35 +5,27 @@ import (
 	"slices"
 	"time"
 
-	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// This file holds the replies of provisional pops until they may be released (rule P3 of package twophase).
-
-// The more replies of a stack are released ahead of its verdicts, the more are lost if their owner dies. So a gateway is sent
-// mostEarly at a time, which it passes on in about a round trip. The backups hear of as many more, so that those can follow at once.
-const mostEarly, mostAnnounced = 8, 16
+// This file holds the replies of provisional pops until they may be released (rules P3 and P5 of package twophase).
+//
+// A pop of which the backups have heard is lost if its owner dies, alone or with the primary. So they hear of one
+// only when all under it have been delivered, and a death costs each key one element at most.
 
 // An offer is a request that has its reply, and a lock for it.
 type offer struct {
 	pending
 	lock *twophase.Lock
-	// isAsked says that its turn has come, and isAccepted that its owner has answered the last question. Until then it counts its silence.
+	// isAsked says that its owner has been asked for it, and isAccepted that it has answered the last question. Until then it counts its silence.
 	isAsked, isAccepted bool
 	silence             time.Duration
 	// isSentOn says that this node has asked a later primary to withdraw it.
 	isSentOn bool
-	// isSentEarly says that its gateway has the reply. It may pass that on once it has passed on the reply of after, unless that is nil.
-	isSentEarly bool
-	after       *twophase.Lock
-	// depth counts it and the replies that its owner must pass on first, as of its last review.
-	depth int
-	// isDelivered says that its owner has passed the reply on.
-	isDelivered bool
+	// isAhead says that its owner has been asked before its turn, and isAnnounced that the backups may have heard of it.
+	isAhead, isAnnounced bool
 }
 
 // isOwn reports whether this node has the client's socket.
@@ -124,7 +116,7 @@ func (r *partition) reviewOffers() {
 // advanceOffer reports whether the backups must now be told of the pop. That waits for its owner's answer, so that the next primary
 // can withdraw the pop of a silent one. The owner is asked again meanwhile, so that its last word is only one round trip before its reply.
 func (r *partition) advanceOffer(o *offer) (mustAnnounce bool) {
-	if o.isSentEarly || o.isAsked && !o.isAccepted {
+	if o.isAsked && !o.isAccepted {
 		return false
 	}
 	l := r.lead
@@ -135,65 +127,41 @@ func (r *partition) advanceOffer(o *offer) (mustAnnounce bool) {
 	case r.Applied() < l.lastWithdrawal: // that may have been meant for an earlier lock of the same name
 		return false
 	}
-	after, hasTurn := r.turnOf(o)
-	if o.depth = 1; after != nil {
-		o.depth += after.depth
-	}
-	if !hasTurn || o.depth > mostAnnounced {
+	hasTurn, isNext := r.turnOf(o.lock)
+	if !hasTurn && !isNext {
 		return false
 	}
-	if !o.isAsked {
+	if pop.hasTurn, o.isAhead = hasTurn, !hasTurn; !o.isAsked {
 		r.askOwner(o)
 	}
-	switch version := o.lock.Version; {
-	case !o.isAccepted:
-	case !r.HasAnnounced(version):
+	if !hasTurn || !o.isAccepted {
+		return false
+	}
+	switch o.isAnnounced = true; {
+	case !r.HasAnnounced(o.lock.Version):
 		r.askOwner(o)
 		return true
-	case !r.QuorumHasHeard(version):
-	case r.maySendEarly(o) && (after == nil || after.isSentEarly && o.depth <= mostEarly):
-		pop.isHeld, pop.isInherited, pop.age = false, false, 0
-		r.sendEarly(o, after)
-	case after == nil:
+	case r.QuorumHasHeard(o.lock.Version):
 		pop.isHeld, pop.isInherited, pop.age = false, false, 0
 		r.inflight.answerOffer(o)
 	}
 	return false
 }
 
-// turnOf reports whether the release of a reply may begin. That is so once the pops directly under it have been delivered.
-// One of those may still be open if its own release has begun, and both have one owner who can keep their order. That one is returned.
-func (r *partition) turnOf(o *offer) (after *offer, hasTurn bool) {
-	for under := range r.host.Machine.Blocks(r.id).DirectlyUnder(o.lock) {
-		earlier, pop := r.inflight.offerOf(under), r.lead.openPop(under)
-		switch {
-		case pop.isDelivered, earlier != nil && earlier == after:
-		case after != nil, earlier == nil, !earlier.isAsked, pop.verdictAt != 0:
-			return nil, false
-		case !bytes.Equal(requestid.ProcessOf(under.Attempt), requestid.ProcessOf(o.lock.Attempt)), !r.keepsOrder(o), !r.keepsOrder(earlier):
-			return nil, false
+// turnOf reports whether the pops directly under one have been delivered, so that its release may begin.
+// If not, it is next if only pops of its own gateway that have their turns are left. That gateway can then be asked
+// ahead, which saves a round trip: its verdict on those shows that its answer still holds.
+func (r *partition) turnOf(lock *twophase.Lock) (hasTurn, isNext bool) {
+	for under := range r.host.Machine.Blocks(r.id).DirectlyUnder(lock) {
+		switch pop := r.lead.openPop(under); {
+		case pop.isDelivered:
+		case pop.hasTurn && pop.verdictAt == 0 && bytes.Equal(requestid.ProcessOf(under.Attempt), requestid.ProcessOf(lock.Attempt)):
+			isNext = true
 		default:
-			after = earlier
+			return false, false
 		}
 	}
-	return after, true
-}
-
-func (r *partition) keepsOrder(o *offer) bool {
-	return r.maySendEarly(o) || o.isOwn()
-}
-
-func (r *partition) maySendEarly(o *offer) bool {
-	isShort := o.Reply.More == nil && o.Reply.After == nil && len(o.Reply.Body) <= call.MaxEarlyReplyBytes
-	return isShort && o.PopOwner != nil && o.PopOwner.SendEarly != nil && r.LoggedLevel() >= clustermap.Level6
-}
-
-func (r *partition) sendEarly(o, after *offer) {
-	reply := call.EarlyReply{Partition: int64(r.id), Version: o.lock.Version, Body: bytes.Clone(o.Reply.Body)}
-	if o.isSentEarly, o.after = true, nil; after != nil {
-		o.after, reply.After = after.lock, after.lock.Version
-	}
-	o.PopOwner.SendEarly(reply)
+	return !isNext, isNext
 }
 
 func (r *partition) askOwner(o *offer) {
@@ -246,9 +214,11 @@ func (r *partition) tickOffers() {
 	}
 }
 
-// isOutOfTime reports whether an offer's client can wait no longer to learn its fate.
+// isOutOfTime reports whether an offer's client can wait no longer to learn its fate. Once the backups may have heard of
+// the pop, the next primary may run it. UNKNOWN could then not withdraw it, so even an impatient client is kept waiting.
 func (h *Host) isOutOfTime(o *offer) bool {
-	return !h.isPatient(o.pending) && (o.Abandoned.Load() || o.HasExpired() || h.now-o.started >= h.tuning.Hold)
+	isKept := h.isPatient(o.pending) || o.isAnnounced && h.canWait(o.pending)
+	return !isKept && (o.Abandoned.Load() || o.HasExpired() || h.now-o.started >= h.tuning.Hold)
 }
 
 // awaitOwner gives up on a gateway that does not answer. No verdict is logged in a handover, so that can't wait for turns either.
@@ -259,10 +229,7 @@ func (r *partition) awaitOwner(o *offer) {
 	}
 	switch {
 	case pop.verdictAt != 0: // a stop of the log has skipped it
-	case o.isSentEarly && (draining || o.Abandoned.Load()):
-	case o.after != nil && (!r.host.Machine.Blocks(r.id).Has(o.after) || r.lead.openPop(o.after).isDelivered):
-		r.sendEarly(o, nil) // the gateway may not know that it has delivered that very run
-		return
+	case draining && o.isAhead:
 	case o.isAccepted:
 		return
 	case draining && !o.isAsked, o.silence >= briefWait && (draining || o.Abandoned.Load()):

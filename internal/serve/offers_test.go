@@ -281,24 +281,22 @@ func TestOpenBugSilentGatewayLosesItsJobIfItsPrimaryDiesAndABackupRestarts(t *te
 	knownbug.Expect(t, "Q2", p.lossOfAJob("no replica was told of a release"))
 }
 
-// The node can't keep such a client waiting, and its withdrawal can't get out.
-func TestOpenBugCutOffNodeLosesTheJobOfAnImpatientClient(t *testing.T) {
+// Its withdrawal can't get out, and the next primary may run the pop.
+func TestCutOffNodeKeepsAnImpatientClientWaitingForAPopThatBackupsMayHaveHeardOf(t *testing.T) {
 	p := newSuccessor()
 	p.missesReleases = true
 	p.backup.HearReleases(false)
-	take := p.take()
-	take.Removes = true
-	take.Impatient.Store(true)
-	p.expectEnded(t)
-	p.r.host.pass(p.r.host.tuning.Hold)
-	p.r.tickOffers()
-	p.backup.HearReleases(true)
-	p.succeed(true)
-	var symptom error
-	if take.Outcome == call.Unknown {
-		symptom = p.lossOfAJob("its client has had UNKNOWN")
+	announced, held := p.take(), p.take()
+	for _, take := range []*call.Request{announced, held} {
+		take.Removes = true
+		take.Impatient.Store(true)
+		take.Expire()
 	}
-	knownbug.Expect(t, "Q2", symptom)
+	p.expectEnded(t)
+	p.r.host.pass(2 * p.r.host.tuning.Hold)
+	if p.r.tickOffers(); announced.Outcome != 0 || held.Outcome != call.Unknown {
+		t.Errorf("the first pop has outcome %d, and the one over it %d", announced.Outcome, held.Outcome)
+	}
 }
 
 // The backup has heard of the release, but its answer is lost. So the next primary may run the pop.
@@ -320,10 +318,11 @@ func TestCutOffNodeWhoseCopyIsReplacedAsksWhetherItsPopHasRun(t *testing.T) {
 			h.tickStrays()
 		}, call.Unknown, false},
 		"an impatient client has time left": {func(_ *Host, _ *call.Request, answer func(twophase.Outcome)) { answer(twophase.Ended) }, call.Done, true},
-		"an impatient client's time ends": {func(h *Host, _ *call.Request, _ func(twophase.Outcome)) {
+		"an impatient client's time ends": {func(h *Host, _ *call.Request, answer func(twophase.Outcome)) {
 			h.pass(h.tuning.Hold)
 			h.tickStrays()
-		}, call.Unknown, true},
+			answer(twophase.Ended)
+		}, call.Done, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newSuccessor()

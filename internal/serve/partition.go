@@ -1,6 +1,8 @@
 package serve
 
 import (
+	"time"
+
 	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -48,6 +50,8 @@ type leader struct {
 	pops map[*twophase.Lock]*openPop
 	// lastWithdrawal is the latest entry by which it has withdrawn one of those.
 	lastWithdrawal clustermap.Seq
+	// deliveredAt is when an owner last confirmed one.
+	deliveredAt time.Duration
 	// inheritance is set while cuts wait to learn which pops it inherits.
 	inheritance *repliedPops
 }

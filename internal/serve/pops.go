@@ -136,6 +136,16 @@ func mayRemove(c *call.Call) bool {
 }
 
 // isPatient reports whether a logged write is kept until its fate is known, although its time is over.
-func (h *Host) isPatient(p pending) bool {
-	return p.Removes && !p.Impatient.Load() && !p.Abandoned.Load() && h.now-p.started < longestDoubt
+func (h *Host) isPatient(p pending) bool { return h.canWait(p) && !p.Impatient.Load() }
+
+// canWait reports whether a logged write may have removed data for a client that is still there, and can't ask for it again.
+func (h *Host) canWait(p pending) bool {
+	return p.Removes && !p.Abandoned.Load() && h.now-p.started < longestDoubt
+}
+
+// isInMovingLine reports whether a flow's first request is a pop that waits for others, which are being delivered.
+// One key passes only a pop in each few round trips, so thousands of workers wait for seconds with nothing wrong.
+func (a *admission) isInMovingLine(f *flow) bool {
+	l, now := a.replica.lead, a.replica.host.now
+	return f.requests.Front().PopName != nil && l != nil && l.deliveredAt != 0 && now-l.deliveredAt < wantedPatience+stillQueue && now-f.movedAt < longestDoubt
 }

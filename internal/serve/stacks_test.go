@@ -12,11 +12,11 @@ import (
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
-// A testGateway answers every question at once, and keeps the early replies that it is sent.
+// A testGateway answers every question at once, unless it is frozen.
 type testGateway struct {
-	p       stockedPrimary
-	process string
-	early   []call.EarlyReply
+	p        stockedPrimary
+	process  string
+	isFrozen bool
 }
 
 func (g *testGateway) pop(key string, after *call.Request) *call.Request {
@@ -29,30 +29,28 @@ func (g *testGateway) pop(key string, after *call.Request) *call.Request {
 	request := &call.Request{
 		Write: true, Takes: true, Conn: 1, Turn: turn, Payload: blockOf("GETDEL " + key).AppendPayload(nil),
 		PopName: requestid.MarkProvisional(fmt.Append(nil, "1-~0~", g.process, p.number)),
-		PopOwner: &call.PopOwner{
-			Ask:       func(accept func()) { accept() },
-			SendEarly: func(reply call.EarlyReply) { g.early = append(g.early, reply) },
-		},
+		PopOwner: &call.PopOwner{Ask: func(accept func()) {
+			if !g.isFrozen {
+				accept()
+			}
+		}},
 	}
 	p.r.host.Submit(request)
 	return request
 }
 
-// expectChain expects so many new early replies, of which the first depends on none and each other on the one before it.
-func (g *testGateway) expectChain(t *testing.T, length int) {
+// expectAtRisk checks how many open pops would run if their owners and the primary died.
+func (p *lockingPrimary) expectAtRisk(t *testing.T, want int) {
 	t.Helper()
-	g.p.run(8*stepTime, func() {})
-	var last uint64
-	for _, reply := range g.early {
-		if reply.After != last {
-			t.Fatalf("the early replies are %+v", g.early)
+	atRisk := 0
+	for _, lock := range p.records.Locks() {
+		if p.r.HasAnnounced(lock.Version) {
+			atRisk++
 		}
-		last = reply.Version
 	}
-	if len(g.early) != length {
-		t.Fatalf("%s has %d early replies, want %d", g.process, len(g.early), length)
+	if atRisk != want {
+		t.Fatalf("the backups have heard of %d open pops, want %d", atRisk, want)
 	}
-	g.early = nil
 }
 
 func newGateways() (p stockedPrimary, one, other *testGateway) {
@@ -65,106 +63,75 @@ func (p *lockingPrimary) withdraw(pop *call.Request) *call.Request {
 	return p.send(verdict.AppendPayload(nil, nil), true, nil)
 }
 
-func TestGatewayGetsSeveralRepliesAtOnceAndConfirmsThemWithOneVerdict(t *testing.T) {
-	p, gateway, _ := newGateways()
-	var pops []*call.Request
-	for range 6 * mostEarly {
-		pops = append(pops, gateway.pop("wallet", nil))
-	}
-	for group := range slices.Chunk(pops, mostEarly) {
-		gateway.expectChain(t, mostEarly)
-		if locks := p.records.Locks(); len(locks) > mostAnnounced && p.r.HasAnnounced(locks[mostAnnounced].Version) {
-			t.Fatalf("the backups have heard of over %d open pops", mostAnnounced)
-		}
-		p.expectEnded(t, append(group, p.deliver(group[mostEarly-1]))...)
-	}
-	p.expectLocksAfter(t, 0, 0, 0)
-}
-
-func TestReplyWaitsForTheVerdictOfAnotherGateway(t *testing.T) {
+func TestOnlyOnePopOfAKeyIsEverAtRisk(t *testing.T) {
 	p, one, other := newGateways()
-	one.pop("wallet", nil)
-	second := one.pop("wallet", nil)
-	third := other.pop("wallet", nil)
-	one.pop("wallet", nil)
-	one.expectChain(t, 2)
-	other.expectChain(t, 0)
-	p.deliver(second)
-	other.expectChain(t, 1)
-	one.expectChain(t, 0)
-	p.deliver(third)
-	one.expectChain(t, 1)
+	var pops []*call.Request
+	for range 4 {
+		own := p.take()
+		own.PopOwner = &call.PopOwner{Withdraw: func(twophase.Step, func(twophase.Outcome)) {}}
+		pops = append(pops, own, one.pop("wallet", nil), one.pop("wallet", nil), one.pop("wallet", nil), other.pop("wallet", nil))
+	}
+	p.expectEnded(t, pops[0])
+	for i, next := range pops[1:] {
+		p.expectAtRisk(t, 1)
+		p.expectEnded(t, p.deliver(pops[i]), next)
+	}
 }
 
-// Such a gateway would pass the replies on in any order, or after round trips in which the backups already counted them as delivered.
-func TestGatewayOfRelease04GetsItsRepliesOneAtATime(t *testing.T) {
-	p, gateway, _ := newGateways()
-	first, second := gateway.pop("wallet", nil), gateway.pop("wallet", nil)
-	first.PopOwner.SendEarly, second.PopOwner.SendEarly = nil, nil
-	if p.expectEnded(t, first); p.r.HasAnnounced(p.records.Locks()[1].Version) {
-		t.Error("the backups have been told of the second pop")
+func TestGatewayIsAskedAheadOnlyBehindAPopOfItsOwn(t *testing.T) {
+	p, one, other := newGateways()
+	first, second := one.pop("wallet", nil), one.pop("wallet", nil)
+	other.pop("wallet", nil)
+	p.expectEnded(t, first)
+	if offers := p.r.inflight.offers; !offers[0].isAccepted || offers[1].isAsked {
+		t.Fatalf("the second pop is accepted: %t, and the third asked for: %t", offers[0].isAccepted, offers[1].isAsked)
 	}
-	p.expectEnded(t, p.deliver(first), second)
+	if p.expectEnded(t, p.deliver(first), second); p.r.inflight.offers[0].isAsked {
+		t.Error("the other gateway has been asked before its turn")
+	}
 }
 
 func TestPopsOverAWithdrawnOneAreAnsweredAnew(t *testing.T) {
 	p, gateway, _ := newGateways()
-	first := gateway.pop("wallet", nil)
+	first, second := gateway.pop("wallet", nil), gateway.pop("wallet", nil)
 	gateway.pop("wallet", nil)
-	gateway.pop("wallet", nil)
-	gateway.expectChain(t, 3)
+	p.expectEnded(t, first)
 	dropped := p.records.Locks()
-	first.Abandoned.Store(true)
-	p.withdraw(first)
-	gateway.expectChain(t, 2)
+	p.expectEnded(t, p.withdraw(first), second)
 	if locks := p.records.Locks(); len(locks) != 2 || slices.Contains(dropped, locks[0]) {
 		t.Errorf("the locks are %v, and were %v", locks, dropped)
 	}
 }
 
-// The gateway may have delivered the first pop by a reply that did not name its run.
-func TestEarlyReplyIsRepeatedWithoutItsConditionOnceThatHolds(t *testing.T) {
+// The second pop was accepted before it froze. That must not have it released a second later.
+func TestFrozenGatewayCostsOneJobAtMost(t *testing.T) {
 	p, gateway, _ := newGateways()
+	const workers = 24
 	first := gateway.pop("wallet", nil)
-	gateway.pop("wallet", nil)
-	gateway.expectChain(t, 2)
-	p.deliver(first)
-	p.expectLocksAfter(t, briefWait, 1, 0)
-	gateway.expectChain(t, 1)
-}
-
-// The later pops were accepted before it froze. That must not have them released to it, one second after the other.
-func TestFrozenGatewayCostsOnlyTheRepliesThatItWasSent(t *testing.T) {
-	p, gateway, _ := newGateways()
-	for range 3 * mostEarly {
+	for range workers - 1 {
 		gateway.pop("wallet", nil)
 	}
-	gateway.expectChain(t, mostEarly)
-	for _, o := range p.r.inflight.offers {
-		o.PopOwner.Ask = func(func()) {}
-	}
-	p.expectLocksAfter(t, wantedPatience/2, 3*mostEarly, 0)
-	p.expectLocksAfter(t, wantedPatience, 2*mostEarly, mostEarly)
-	p.expectLocksAfter(t, 2*briefWait, 0, mostEarly)
-	gateway.expectChain(t, 0)
+	p.expectEnded(t, first)
+	gateway.isFrozen = true
+	p.expectLocksAfter(t, wantedPatience/2, workers, 0)
+	p.expectLocksAfter(t, wantedPatience, workers-1, 1)
+	p.expectAtRisk(t, 0)
+	p.expectLocksAfter(t, 2*briefWait, 0, 1)
 }
 
-func TestRepliesThatHoldUpNobodyStayOpenWhileTheirGatewayIsFrozen(t *testing.T) {
+func TestReplyThatHoldsUpNobodyStaysOpenWhileItsGatewayIsFrozen(t *testing.T) {
 	p, gateway, _ := newGateways()
-	for range mostEarly {
-		gateway.pop("wallet", nil)
-	}
-	gateway.expectChain(t, mostEarly)
-	p.expectLocksAfter(t, 2*wantedPatience, mostEarly, 0)
+	p.expectEnded(t, gateway.pop("wallet", nil))
+	p.expectLocksAfter(t, 2*wantedPatience, 1, 0)
 }
 
 func TestPipelinedPopsShareACommitAndTheFateOfThoseBeforeThem(t *testing.T) {
 	p, gateway, _ := newGateways()
 	first := gateway.pop("wallet", nil)
-	for i := range 2 * twophase.MostStacked {
+	for i := range twophase.MostStacked - 1 {
 		gateway.pop(fmt.Sprint("{wallet}", i), first)
 	}
-	gateway.expectChain(t, mostEarly)
+	p.expectEnded(t, first)
 	if over := p.records.Over(p.records.Locks()[0]); len(over) != twophase.MostStacked-1 {
 		t.Errorf("%d pops depend on the first", len(over))
 	}
@@ -207,5 +174,25 @@ func TestExpiredPopStaysInALineThatMoves(t *testing.T) {
 	p.expectEnded(t, p.deliver(last), next)
 	if p.r.admission.tick(); len(p.ended) > 0 {
 		t.Errorf("it has ended with outcome %d", expired.Outcome)
+	}
+}
+
+func TestLongLineOfPopsOutlastsEveryTimeoutWhileItMoves(t *testing.T) {
+	p := newSuccessor()
+	h := p.r.host
+	line := p.stack(t, 3*twophase.MostStacked)
+	for _, pop := range line {
+		pop.Expire()
+	}
+	for i := range 2 * h.tuning.Hold / briefWait {
+		h.pass(briefWait)
+		p.backup.SetSilent(false)
+		p.expectEnded(t, p.deliver(line[i]), line[i+1])
+		p.r.admission.tick()
+	}
+	h.pass(2 * wantedPatience)
+	p.backup.SetSilent(false)
+	if p.r.admission.tick(); line[len(line)-1].Outcome != call.Busy {
+		t.Errorf("in a line that stands still, the last pop has outcome %d", line[len(line)-1].Outcome)
 	}
 }

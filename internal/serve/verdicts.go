@@ -26,6 +26,8 @@ const (
 type openPop struct {
 	// isHeld says that no primary has released its reply.
 	isHeld bool
+	// hasTurn says that its release has begun in this epoch.
+	hasTurn bool
 	// isInherited says that it is from an earlier epoch, and has not been released in this one.
 	isInherited bool
 	// verdictAt is the entry that decides it. isDelivered says that its owner has had it run, and isDropped that its owner has withdrawn it.
@@ -88,17 +90,11 @@ func (r *partition) precedeVerdict(verdict *twophase.Step) {
 }
 
 func (r *partition) noteDelivered(lock *twophase.Lock) {
-	r.lead.openPop(lock).isDelivered = true
-	if o := r.inflight.offerOf(lock); o != nil {
-		o.isDelivered = true
-	}
+	r.lead.openPop(lock).isDelivered, r.lead.deliveredAt = true, r.host.now
 }
 
-// holdsReply reports whether a request waits here for a pop's reply, which has not been sent.
-func (r *partition) holdsReply(lock *twophase.Lock) bool {
-	o := r.inflight.offerOf(lock)
-	return o != nil && !o.isSentEarly
-}
+// holdsReply reports whether a request waits here for a pop's reply.
+func (r *partition) holdsReply(lock *twophase.Lock) bool { return r.inflight.offerOf(lock) != nil }
 
 // proposeVerdict makes no request of it, since that could be started again in an epoch in which it no longer holds.
 func (r *partition) proposeVerdict(lock *twophase.Lock, runs bool) {
@@ -200,7 +196,7 @@ func (a *admission) dismissPopsOf(lock *twophase.Lock) {
 	}
 	dismiss := func(request *call.Request) bool { return isTheirs(request) && !request.Abandoned.Swap(true) }
 	for _, o := range a.replica.inflight.offers {
-		if dismiss(o.Request); isTheirs(o.Request) && o.isAccepted && !o.isSentEarly {
+		if dismiss(o.Request); isTheirs(o.Request) && o.isAccepted {
 			o.isAsked, o.isAccepted = false, false // its answer is from before the silence, so it must be asked again
 		}
 	}

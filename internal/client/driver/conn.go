@@ -45,7 +45,7 @@ type conn struct {
 	answeredAt       instant  // when bytes last arrived
 	expiringSince    instant  // since when the node has left every TALLOW EXPIRE unanswered, or zero
 	promptedAt       instant  // when the node was last asked for a sign of life about a cancelled write
-	releasesUntil    instant  // until when its last early reply shows that the node and a backup work
+	releasesUntil    instant  // until when its last offer of a pop shows that the node and a backup work
 	arriving         *request // has part of its reply here
 
 	start     startLimit
@@ -339,10 +339,6 @@ func (c *conn) noteArriving(tag int) {
 func (c *conn) dispatch(tag int, reply Reply) error {
 	if string(reply) == turns.Offer && c.owed.isOpen(tag) {
 		c.accept(tag)
-		return nil
-	}
-	if early, isEarly := turns.ParseEarlyReply(reply); isEarly {
-		c.receiveEarly(tag, early)
 		return nil
 	}
 	owed, ok := c.owed.remove(tag)

@@ -23,7 +23,6 @@ var errSeedsDisagree = errors.New("the seeds belong to different clusters")
 type identity struct {
 	waitersOffset atomic.Int64 // see sharedOffset
 	waitLines     waitLines
-	pops          popOrder
 	crossings     coordinator.Crossings
 	boards        coordinator.Boards
 

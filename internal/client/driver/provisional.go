@@ -19,14 +19,8 @@ type ProvisionalPop struct {
 	// Impatient is set once that client can't be kept waiting. Until then, a provisional pop in doubt is asked for beyond its timeout.
 	Impatient *atomic.Bool
 
-	// Deliver, if set, is handed the early reply of a blocking pop before Block returns it. The next pop of the stack
-	// waits for this one to be passed on, and would otherwise wait for the goroutine of Block to be woken too.
-	Deliver func(Reply)
-
 	// key and id are those of the latest attempt. An ID is replaced only when it is known to have taken nothing.
 	key, id []byte
-	// early is set if the caller has been given an early reply.
-	early earlyPop
 }
 
 // ForPop returns a Caller for the command or block of a ProvisionalPop.
@@ -45,14 +39,6 @@ func (t *ProvisionalPop) name(key, id []byte) []byte {
 	return id
 }
 
-// noteEarly reports whether there is a ProvisionalPop.
-func (t *ProvisionalPop) noteEarly(pop earlyPop) bool {
-	if t != nil {
-		t.early = pop
-	}
-	return t != nil
-}
-
 func (t *ProvisionalPop) isProvisional() bool { return t != nil && t.Provisional }
 
 // isPatient reports whether the pop is asked for beyond its timeout. A final one is, since UNKNOWN could not withdraw it.
@@ -61,6 +47,8 @@ func (t *ProvisionalPop) isPatient() bool { return t != nil && (!t.Provisional |
 // accept answers a node's offer of a pop's reply, unless that request has been given up. From then on a primary that hears
 // no verdict may run the pop, so it can't be given up: however long this process is frozen or cut off, it fetches the reply.
 func (c *conn) accept(tag int) {
+	const lately = 100 * time.Millisecond
+	c.releasesUntil = c.heard + lately
 	word := "CANCEL"
 	if r := c.owed.at(tag).request; r != nil {
 		word, r.replyOffered = "ACCEPT", true
@@ -73,20 +61,9 @@ func (c *Client) Conclude(t *ProvisionalPop, delivered bool) {
 	if t == nil || t.id == nil {
 		return
 	}
-	id, key, early := t.id, t.key, t.early
-	t.key, t.id, t.early = nil, nil, earlyPop{}
-	send := func() {
-		verdict := twophase.FinishOfPop(id, clustermap.SlotOf(key), delivered)
-		c.sendVerdict(verdict.Slot, key, verdict.AppendPayload(nil, nil))
-	}
-	if delivered && early.run != (popRun{}) {
-		c.identity.pops.noteDelivered(early.run, send)
-		return
-	}
-	if early.verdictUnder != nil {
-		early.verdictUnder()
-	}
-	send()
+	verdict := twophase.FinishOfPop(t.id, clustermap.SlotOf(t.key), delivered)
+	c.sendVerdict(verdict.Slot, t.key, verdict.AppendPayload(nil, nil))
+	t.key, t.id = nil, nil
 }
 
 // sendVerdict outlasts any outage, since the partition's patience does too.

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/duplex"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -54,7 +53,7 @@ func (c *Client) parkLinkTo(address string) *parkLink {
 // end the command, and still waits for the outcome, until that primary is replaced.
 // If waiting ends, the command times out where it stands in line. It is cancelled only if its node does not see to that.
 func (c *Client) park(ctx context.Context, round *blockingPop, key, wire []byte) (Reply, error) {
-	waiting, place, provisional := round.waiting, round.place, round.pop
+	waiting, place := round.waiting, round.place
 	b := c.enterWaitSite(key)
 	defer c.leaveWaitSite(b)
 	type outcome struct {
@@ -77,19 +76,7 @@ func (c *Client) park(ctx context.Context, round *blockingPop, key, wire []byte)
 		if kind := Reply(frame).item().Kind; err == nil && kind != resp.Status && !Reply(frame).isError() && !isAnswered.Load() {
 			place.noteServed(true)
 		}
-		if early, isEarly := turns.ParseEarlyReply(frame); isEarly {
-			c.identity.pops.whenDue(early, func(body []byte, pop earlyPop, _ bool) bool {
-				if isAnswered.Swap(true) {
-					return false
-				}
-				reply := Reply(body).Clone()
-				if provisional.noteEarly(pop) && provisional.Deliver != nil {
-					provisional.Deliver(reply.Clone()) // it keeps and reuses that memory, while Block still reads the reply
-				}
-				answered <- outcome{reply: reply}
-				return provisional != nil
-			})
-		} else if !isAnswered.Load() {
+		if !isAnswered.Load() {
 			answer(outcome{reply: Reply(frame).Clone(), err: err})
 		}
 	})

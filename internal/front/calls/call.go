@@ -39,7 +39,11 @@ type Call struct {
 	Claim func(isClear, isAwaited bool) pipeline.Claim
 	// Verdict is set by a handler that makes the call a provisional pop, as Provisional asks.
 	Verdict func(delivered bool)
-	accept  func() // see NewPopOwner
+	// HasLocked, unless it is nil, says whether a pop that has its reply waits for a verdict. A final one does not.
+	HasLocked *bool
+	// lastVerdict takes the place of Verdict from when the pop has its reply until that is sent.
+	lastVerdict func(delivered bool)
+	accept      func() // see NewPopOwner
 	// Each of these may be nil. GiveUp answers a call that has expired, if no backend or Forwarder has it.
 	// Refused is told if the call's reply is a refusal, and Released when that has been sent or thrown away.
 	GiveUp, Refused, Released func()
@@ -285,7 +289,7 @@ func (op *Call) conclude() {
 	ln := op.line
 	ln.Touch()
 	if op.Removes {
-		op.giveVerdict()
+		op.judgePop()
 	}
 	op.settle()
 	if then := op.Then; then != nil {
@@ -323,6 +327,9 @@ func (op *Call) settle() {
 func (op *Call) Release() {
 	ln := op.line
 	ln.pipe.Release(&op.Command)
+	if op.lastVerdict != nil { // its reply is thrown away
+		op.takeLastVerdict()(false)
+	}
 	if op.IsAssured() {
 		ln.worker.host.Budget.Add(-int64(op.PageBytes))
 	}

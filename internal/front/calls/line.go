@@ -199,7 +199,8 @@ func (ln *Line) MaySend(heldBack bool) bool {
 		p.NoteProgress(now)
 	}
 	awaitsVisit := ln.place.AwaitsVisit() && p.Next() != nil && (p.UnderWay() > 0 || !ln.Tagged() && p.HasUnsentRefusal())
-	return p.BeforeSending(now, heldBack) && !awaitsVisit && !ln.holdsReplies(heldBack)
+	hasLock := ln.pops.unsent > 0 // on a key for which others wait
+	return p.BeforeSending(now, heldBack) && (hasLock || !awaitsVisit && !ln.holdsReplies(heldBack))
 }
 
 // EndAdvance ends each advance. IsOver says that the connection will have no more calls.

@@ -27,6 +27,7 @@ func (ln *Line) Flush() error {
 		return err
 	}
 	w := ln.worker
+	defer ln.confirmPops()
 	for op := ln.nextReply(); op.sendable(); op = ln.nextReply() {
 		if (op.hasMore() || op.gathered != nil) && !op.secureReply() || !op.judge() {
 			return ln.sendOutput()
@@ -34,6 +35,9 @@ func (ln *Line) Flush() error {
 		if !op.rendered && len(op.Reply.Body) >= longReplyBytes {
 			op.renderAside()
 			break
+		}
+		if op.lastVerdict != nil {
+			op.sendPop()
 		}
 		if err := ln.render(op); err != nil {
 			w.output = w.output[:0]

@@ -29,6 +29,9 @@ type openPops struct {
 	// The last repeats commands, up to the one with the number last, were all the pop that alike stands for.
 	repeats     int
 	last, alike uint64
+	// unsent counts those that have their replies and wait to be confirmed. leaving has the verdicts of those in the worker's output.
+	unsent  int
+	leaving []func(delivered bool)
 }
 
 // NotePop is told of a command or block that is being dispatched, and that [command.Taking.IsRevocable]. parsed is nil for a block.
@@ -45,7 +48,7 @@ func (op *Call) NotePop(parsed *command.Command) {
 	}
 	op.Removes, op.Provisional = true, pops.count < mostProvisional || pops.repeats >= pops.count
 	op.Impatient.Store(ln.pipe.IsImpatient())
-	*pops = openPops{pops.count + 1, pops.repeats + 1, op.Number, op.Alike}
+	pops.count, pops.repeats, pops.last, pops.alike = pops.count+1, pops.repeats+1, op.Number, op.Alike
 }
 
 // noteTaken is told of each call that has its final reply.
@@ -55,9 +58,8 @@ func (op *Call) noteTaken() {
 	}
 }
 
-// giveVerdict is told of such a call as soon as it has its reply. Waiting until that is sent
-// would keep its keys locked behind earlier replies, which may be waiting for another client's locks.
-func (op *Call) giveVerdict() {
+// judgePop is told of such a call as soon as it has its reply, so that a withdrawal holds back what was sent behind it.
+func (op *Call) judgePop() {
 	ln, verdict := op.line, op.Verdict
 	op.Removes, op.Verdict = false, nil
 	ln.pops.count--
@@ -65,14 +67,44 @@ func (op *Call) giveVerdict() {
 	case verdict == nil:
 	case op.refusal() == command.InDoubt:
 		verdict(false)
-	case op.isError(), op.isNull(): // it has locked nothing
+	case op.isError(), op.isNull(), op.HasLocked != nil && !*op.HasLocked: // it has locked nothing
 	case op.lacksReceiver():
-		verdict(false)
-		op.DropRest()
-		op.Reply.Body, op.rendered = resp.AppendError(op.Reply.Body[:0], errPopWithdrawn), false
+		op.withdraw(verdict)
 	default:
+		op.lastVerdict = verdict
+		ln.pops.unsent++
+	}
+}
+
+func (op *Call) withdraw(verdict func(delivered bool)) {
+	verdict(false)
+	op.DropRest()
+	op.Reply.Body, op.rendered = resp.AppendError(op.Reply.Body[:0], errPopWithdrawn), false
+}
+
+// sendPop precedes the sending of a pop's reply, which may have waited for earlier ones until its client has left.
+func (op *Call) sendPop() {
+	ln, verdict := op.line, op.takeLastVerdict()
+	if op.lacksReceiver() {
+		op.withdraw(verdict)
+	} else {
+		ln.pops.leaving = append(ln.pops.leaving, verdict)
+	}
+}
+
+func (op *Call) takeLastVerdict() (verdict func(delivered bool)) {
+	verdict, op.lastVerdict = op.lastVerdict, nil
+	op.line.pops.unsent--
+	return verdict
+}
+
+// confirmPops follows the write of their replies. A verdict frees the next pop of its key,
+// so if it went first, a process that died before its writes could lose several.
+func (ln *Line) confirmPops() {
+	for _, verdict := range ln.pops.leaving {
 		verdict(true)
 	}
+	ln.pops.leaving = nil
 }
 
 // lacksReceiver reports whether the client has given up on the call.
@@ -85,36 +117,24 @@ func (op *Call) lacksReceiver() bool {
 }
 
 // NewPopOwner returns the means by which the core reaches the gateway that has sent a provisional pop.
-func (op *Call) NewPopOwner(acceptsEarlyReplies bool) *call.PopOwner {
-	ln, tag, taker := op.line, op.Tag, new(call.PopOwner)
+func (op *Call) NewPopOwner() *call.PopOwner {
+	ln, tag := op.line, op.Tag
 	if tag == pipeline.Untagged {
-		return taker
+		return new(call.PopOwner)
 	}
-	taker.Ask = func(accept func()) {
-		ln.Post(func() {
-			if pop := ln.pushAhead(tag, []byte(call.Offer), nil); pop != nil {
-				pop.accept = accept
-			}
-		})
-	}
-	if acceptsEarlyReplies {
-		taker.SendEarly = func(reply call.EarlyReply) { ln.Post(func() { ln.pushAhead(tag, reply.Header(), reply.Body) }) }
-	}
-	return taker
+	return &call.PopOwner{Ask: func(accept func()) { ln.Post(func() { ln.offer(tag, accept) }) }}
 }
 
-// pushAhead sends a header in wire form and a neutral body under the tag of a call that has yet to end. It returns that call, or nil.
-func (ln *Line) pushAhead(tag int64, header, body []byte) *Call {
+// offer asks a gateway whether it still waits for the call with a tag, unless that has ended.
+func (ln *Line) offer(tag int64, accept func()) {
 	pop := ln.find(tag)
 	if pop == nil || ln.HasLeft() {
-		return nil
+		return
 	}
 	push := ln.NewPart(nil)
-	push.protocol, push.shared = pop.protocol, header
-	push.Reply.Body = append(push.Reply.Body, body...)
+	push.protocol, push.shared, pop.accept = pop.protocol, []byte(call.Offer), accept
 	ln.pipe.Interject(&push.Command, &pop.Command)
 	ln.Touch()
-	return pop
 }
 
 // Accept takes a gateway's answer to the offer for the call with a tag.

@@ -18,14 +18,7 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 	if !op.Span(true) {
 		return
 	}
-	provisional, isDelivered := h.popOf(op), false
-	if provisional != nil {
-		provisional.Deliver = func(reply driver.Reply) {
-			isDelivered = true
-			h.postOutcome(op, reply, nil)
-		}
-	}
-	kept, began, caller := parsed.Clone(), time.Now().Add(-h.conn.TimeInDoubt()), h.limitStart(h.client.InTurn(call.Turn{}), op).ForPop(provisional)
+	kept, began, caller := parsed.Clone(), time.Now().Add(-h.conn.TimeInDoubt()), h.limitStart(h.client.InTurn(call.Turn{}), op).ForPop(h.popOf(op))
 	ctx, end := context.WithCancelCause(context.Background())
 	giveUp := func() {
 		if h.conn.HasLeft() {
@@ -58,9 +51,8 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 	})
 	go func() {
 		defer end(nil)
-		if reply, err := caller.Block(ctx, kept, began); !isDelivered {
-			h.postOutcome(op, reply, err)
-		}
+		reply, err := caller.Block(ctx, kept, began)
+		h.postOutcome(op, reply, err)
 	}()
 }
 

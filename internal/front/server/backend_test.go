@@ -37,6 +37,8 @@ type fakeBackend struct {
 	behind atomic.Bool
 	// beforeBatch, if set, stands for the time that a commit takes.
 	beforeBatch func()
+	// onVerdict, if set, is told of the verdict on each pop, all of which then take locks.
+	onVerdict func(delivered bool)
 
 	core     sync.Mutex
 	queue    []*call.Request
@@ -82,7 +84,11 @@ func (b *fakeBackend) Time() int64          { return 1_799_145_600_000 }
 
 func (b *fakeBackend) IsFull(p clustermap.PartitionID) bool { return b.full[p].Load() }
 
-func (*fakeBackend) Conclude(twophase.Step, func(twophase.Outcome)) {}
+func (b *fakeBackend) Conclude(verdict twophase.Step, _ func(twophase.Outcome)) {
+	if b.onVerdict != nil {
+		b.onVerdict(verdict.Commit)
+	}
+}
 
 func (b *fakeBackend) IsShared(clustermap.PartitionID) bool { return b.behind.Load() }
 func (b *fakeBackend) IsBehind() bool                       { return b.behind.Load() }
@@ -192,6 +198,9 @@ func (b *fakeBackend) serve(request *call.Request) {
 		return
 	}
 	request.Outcome = call.Done
+	if request.PopOwner != nil {
+		request.PopOwner.HasLocked = b.onVerdict != nil
+	}
 	reply := &request.Reply
 	if err := b.call.Decode(request.Payload); err != nil || b.call.Writes != request.Write {
 		panic(fmt.Sprintf("bad request %+v: %v", request, err))

@@ -14,16 +14,12 @@ import (
 func (h *handler) namePop(op *conn.Call, id []byte) {
 	switch backend := h.server.backend; {
 	case requestid.IsProvisional(id):
-		op.PopName, op.PopOwner = bytes.Clone(id), op.NewPopOwner(requestid.AcceptsEarlyReplies(id))
+		op.PopName, op.PopOwner = bytes.Clone(id), op.NewPopOwner()
 	case op.Provisional:
-		op.PopName = h.server.popNames.Append(nil, requestid.Dating{Time: backend.Time()})
-		name, slot := op.PopName, op.Slot
-		op.PopOwner = &call.PopOwner{Withdraw: backend.Conclude}
-		op.Verdict = func(delivered bool) {
-			if op.PopName != nil && (op.PopOwner.HasLocked || !delivered) {
-				backend.Conclude(twophase.FinishOfPop(name, slot, delivered), nil)
-			}
-		}
+		name, slot := h.server.popNames.Append(nil, requestid.Dating{Time: backend.Time()}), op.Slot
+		op.PopName, op.PopOwner = name, &call.PopOwner{Withdraw: backend.Conclude}
+		op.HasLocked = &op.PopOwner.HasLocked
+		op.Verdict = func(delivered bool) { backend.Conclude(twophase.FinishOfPop(name, slot, delivered), nil) }
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
@@ -81,4 +82,22 @@ func TestTakeIsImpatientOnceItsPipelineHasTakenSomething(t *testing.T) {
 		f.backend.OnCore(func() { is = len(f.backend.queue) == 1 && f.backend.queue[0].Impatient.Load() })
 		return is
 	})
+}
+
+// The verdict frees the key's next pop. Were it first, a node that died before its writes could lose several jobs.
+func TestPopIsConfirmedOnlyOnceItsReplyIsWritten(t *testing.T) {
+	backend, isRead, verdicts := newFakeBackend(), make(chan struct{}), make(chan bool, 1)
+	backend.onVerdict = func(delivered bool) {
+		select {
+		case <-isRead:
+		case <-t.Context().Done():
+		}
+		verdicts <- delivered
+	}
+	f := start(t, variants[0], conn.Config{}, backend)
+	f.backend.lead("a", true)
+	f.dial().converse("LPOP a", "")
+	if close(isRead); !<-verdicts {
+		t.Error("the pop was withdrawn")
+	}
 }

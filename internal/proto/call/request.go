@@ -94,8 +94,6 @@ const Offer = ">1\r\n+offer\r\n"
 type PopOwner struct {
 	// Ask has a gateway say whether it still waits. If it does, accept is run on the core.
 	Ask func(accept func())
-	// SendEarly sends the gateway a reply ahead of the request's end. It is nil for a gateway of release 0.4.
-	SendEarly func(EarlyReply)
 	// Withdraw has this node, which is the owner and no longer the primary, give its verdict against the pop.
 	// answered, unless it is nil, gets the new primary's answer on the core.
 	Withdraw func(verdict twophase.Step, answered func(twophase.Outcome))

@@ -45,7 +45,6 @@ type Options struct {
 }
 
 // A Callback takes a command's reply in wire form, or a LostError. It must not block or keep the reply. It is never called within Send.
-// That of a provisional pop can first be given a call.EarlyReply, or several.
 type Callback func(reply []byte, err error)
 
 // Ignore is the Callback for a reply that nobody wants.
@@ -229,9 +228,7 @@ func (l *Link) read(socket net.Conn) error {
 		}
 		l.mu.Lock()
 		done := l.owed[int(header.Int)]
-		if _, isEarly := call.ParseEarlyReply(frame); !isEarly {
-			delete(l.owed, int(header.Int))
-		}
+		delete(l.owed, int(header.Int))
 		l.mu.Unlock()
 		if done == nil {
 			return errStray

@@ -56,14 +56,8 @@ func ProcessOf(text []byte) []byte {
 // provisionalMark ends the ID of a gateway's provisional pop. A node that knows of none runs that as any other write.
 const provisionalMark = "?take"
 
-// orderingMark is the provisionalMark of a gateway that passes replies on in the order of their stack. Release 0.4 does not.
-const orderingMark = "+" + provisionalMark
-
 // MarkProvisional appends to a generated ID.
-func MarkProvisional(id []byte) []byte { return append(id, orderingMark...) }
-
-// AcceptsEarlyReplies reports whether the gateway that made a provisional pop's ID knows what to do with a call.EarlyReply.
-func AcceptsEarlyReplies(text []byte) bool { return bytes.HasSuffix(text, []byte(orderingMark)) }
+func MarkProvisional(id []byte) []byte { return append(id, provisionalMark...) }
 
 // IsProvisional reports whether text is a result of MarkProvisional.
 func IsProvisional(text []byte) bool {

@@ -103,8 +103,8 @@
 //     when it has held up a request for a second (serve/offers.go, verdicts.go, and repl/replica/releases.go).
 //   - P4: Pops that share a key, or follow each other in a pipeline, form a stack. Each has the reply that it gets if all under it run.
 //     If one is withdrawn, those over it are dropped and started again. One that is confirmed confirms those under it (stack.go).
-//   - P5: No reply reaches its client before those under it have. The primary waits for their verdicts, unless they have the
-//     same owner. That owner gets several replies at once, and passes them on in order (client/driver/poporder.go).
+//   - P5: No reply reaches its client before those under it have. An owner confirms a pop only once it has written the reply, and only
+//     then do the backups hear of the next. So the death of an owner, of a primary or of both costs a key one element at most.
 //   - P6: A node that was deposed with a reply of its own learns from the log whether that pop has run. If it loses its copy first,
 //     the answer to its withdrawal tells, since a slot remembers the pops that it has run without their nodes (serve/strays.go).
 //

@@ -65,7 +65,8 @@ type Visitor struct {
 	WasPutOff bool
 	// Place is its own. A pop joins no stack for which an earlier Place waits, so nobody waits for ever.
 	Place Place
-	// Met is a key at which the call has met a lock, and which it need not name.
+	// Met is a key at which the call has met a lock, and which it need not name. Such a pop joins no stack, since it
+	// would meet that lock again, and each time stop the log ahead of the verdict that frees the key.
 	Met []byte
 	// Found is set by Judge when a call on all keys first comes to the gate. Pass it again for as long as the call waits.
 	Found *Records
@@ -286,7 +287,7 @@ func (g *Gate) judgeKeys(records *Records, v *Visitor) (verdict Verdict) {
 		var room [2 * MostStacked]holder
 		next, kind := g.nextHolders(room[:0], key, locks)
 		switch holders := len(next) + g.expected[key.hash]; {
-		case holders > 0 && holders < v.StackLimit && g.letsJoin(key.hash, kind, v):
+		case holders > 0 && holders < v.StackLimit && v.Met == nil && g.letsJoin(key.hash, kind, v):
 		case holders > 0 && !slices.Contains(next, self), holders == 0 && queues && g.isWantedBefore(key.hash, v.Rank()):
 			return Hold
 		case !v.Logged:

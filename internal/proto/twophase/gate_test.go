@@ -59,3 +59,22 @@ func TestSweepTurnsAwayTheWaitersOfItsCoordinator(t *testing.T) {
 		}
 	}
 }
+
+// It would meet that lock again, and stop the log ahead of the verdict that frees it, for ever.
+func TestPopThatHasMetALockOnAnUndeclaredKeyWaitsForIt(t *testing.T) {
+	pop := func(name, line string) (payload []byte, c *command.Call) {
+		cmd, _ := command.Parse(bytes.Fields([]byte(line)))
+		payload, c = command.NamePop(cmd.AppendPayload(nil), []byte(name), nil), new(command.Call)
+		if err := c.Decode(payload); err != nil {
+			t.Fatal(err)
+		}
+		return payload, c
+	}
+	payload, holder := pop("1-holder", "LPOP {q}done")
+	records := new(Records).WithLock(NewLock(payload, holder, StepOfPop(holder), Terms{}))
+	_, script := pop("1-script", "EVAL return 1 {q}jobs")
+	v := &Visitor{Call: script, PopName: script.PopName, StackLimit: MostStacked, Logged: true, Met: []byte("{q}done")}
+	if locked, free := new(Gate).Judge(records, v), new(Gate).Judge(nil, v); locked != Hold || free != Pass {
+		t.Errorf("the verdict is %d while the key is locked, and then %d", locked, free)
+	}
+}
