@@ -4,20 +4,15 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"time"
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/data/values"
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/survey"
 )
 
-// This file has a primary log the expiries that are to be told, and answers for the cluster's events. feeds.go has the feeds.
-
-// reapInterval is most of the time from an expiry to its event.
-const reapInterval = 50 * time.Millisecond
+// This file answers for the cluster's events. reaper.go has the expiries, and feeds.go the feeds.
 
 // served yields the partitions that take requests here. It runs on the core.
 func (n *Node) served() iter.Seq[*values.Partition] {
@@ -37,52 +32,6 @@ func (n *Node) served() iter.Seq[*values.Partition] {
 func (n *Node) serves(id clustermap.PartitionID) bool {
 	r := n.host.Replica(id)
 	return r != nil && r.Serving()
-}
-
-// A reaper belongs to the core.
-type reaper struct {
-	*Node
-	// busy has the partitions with a search or a reap under way.
-	busy map[clustermap.PartitionID]bool
-}
-
-func (n *Node) reapExpiries(ctx context.Context) {
-	r := reaper{n, map[clustermap.PartitionID]bool{}}
-	n.every(ctx, reapInterval, func() {
-		if n.Map().Events.TellsExpiries() {
-			n.OnCore(func() {
-				for p := range n.served() {
-					r.search(p)
-				}
-			})
-		}
-	})
-}
-
-func (r reaper) search(p *values.Partition) {
-	if r.busy[p.ID()] || r.host.Now() == 0 || r.life.Err() != nil {
-		return
-	}
-	if search := p.SearchOverdue(r.host.Now(), func(names [][]byte) { r.reap(p, names) }); search != nil {
-		r.busy[p.ID()] = true
-		r.tasks.Go(search)
-	}
-}
-
-// reap leaves a failure to the next search, which finds the same keys.
-func (r reaper) reap(p *values.Partition, names [][]byte) {
-	if len(names) == 0 {
-		delete(r.busy, p.ID())
-		return
-	}
-	request := &call.Request{Partition: p.ID(), Write: true, Payload: command.Reap.OwnPayload(names...)}
-	isLong := len(names) >= 64 || len(request.Payload) >= 64<<10 // so that more are likely to be due
-	request.Owner = ownRequest(func() {
-		if delete(r.busy, p.ID()); isLong && succeeded(request) {
-			r.Post(func() { r.search(p) })
-		}
-	})
-	r.Submit([]*call.Request{request})
 }
 
 // eventsReport gives this node's part of a survey. Only a question needs the core.

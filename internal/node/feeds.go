@@ -4,10 +4,13 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"slices"
+	"fmt"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -27,26 +30,30 @@ const (
 	roundBytes = 512 << 10
 	// An outbox is trimmed after trimInterval, or sooner if one of trimParts of its limit has been delivered.
 	trimInterval, trimParts = 2 * time.Second, 16
-	choreInterval           = 200 * time.Millisecond
+	// longestDelivery ends a round whose stream does not take its batch. The next starts again from what the node then leads.
+	longestDelivery = 5 * time.Second
 	// worryingFeedLag is longer than a failover.
 	worryingFeedLag = 10 * time.Second
 )
 
-// A pump works in rounds. Each reads a part of some outboxes, and ends when every stream has its share.
+// A pump works in rounds. Each reads a part of some outboxes, and counts only if every stream takes its share.
 type pump struct {
 	*Node
 	courier *librarian
-	// These belong to the core.
-	cursors map[clustermap.PartitionID]*outboxCursor
 	turn    int
 }
 
 // pumpState is what others may know of the pump.
 type pumpState struct {
+	// cursors belongs to the core.
+	cursors map[clustermap.PartitionID]*outboxCursor
+
 	sync.Mutex
 	// oldest is the time of the oldest change in this round, or 0 if the pump has caught up.
-	oldest  int64
-	failure error
+	oldest int64
+	// failure is the last, and failingSince the first's time, since a round has counted.
+	failure      error
+	failingSince time.Time
 }
 
 // An outboxCursor says how far every stream has an outbox, as far as this primary knows.
@@ -73,17 +80,18 @@ type shardOfFeed struct {
 // A delivery is one stream's part in a round.
 type delivery struct {
 	shardOfFeed
-	key   string
-	batch feed.Batch
+	key       string
+	partition clustermap.PartitionID
+	batch     feed.Batch
 }
 
 func (n *Node) pumpFeeds(ctx context.Context) {
-	p := &pump{Node: n, courier: newCourier(n, clustermap.MostShards), cursors: map[clustermap.PartitionID]*outboxCursor{}}
+	p := &pump{Node: n, courier: newCourier(n, clustermap.MostShards)}
 	n.every(ctx, pumpInterval, func() {
-		for more := len(n.Map().Events.Feeds) > 0; more && ctx.Err() == nil; {
+		for more := true; more && len(n.Map().Events.Feeds) > 0 && ctx.Err() == nil; {
 			more = p.round(ctx)
 		}
-		p.note(func(s *pumpState) { s.oldest = 0 })
+		p.note(func(s *pumpState) { s.oldest, s.failure = 0, nil })
 	})
 }
 
@@ -96,29 +104,44 @@ func (p *pump) note(change func(*pumpState)) {
 // round reports whether it has left something for the next.
 func (p *pump) round(ctx context.Context) (more bool) {
 	var loads []*load
+	m := p.Map()
 	p.OnCore(func() { loads, more = p.collect() })
-	deliveries, oldest := sortChanges(loads)
-	p.note(func(s *pumpState) { s.oldest = oldest })
-	byPrimary, m := map[clustermap.Member][]*delivery{}, p.Map()
-	for _, d := range deliveries {
-		primary := m.Partitions[clustermap.SlotOf(d.key).Partition(len(m.Partitions))].Leader
-		byPrimary[primary] = append(byPrimary[primary], d)
-	}
-	var sending sync.WaitGroup
-	for _, some := range byPrimary {
-		sending.Go(func() {
-			for _, d := range some {
-				p.deliver(ctx, d)
-			}
-		})
-	}
-	if sending.Wait(); ctx.Err() != nil {
+	if len(loads) == 0 {
 		return false
 	}
-	for _, l := range loads { // the core uses these only while the pump waits for it
-		l.cursor.delivered = l.end
+	sorted := sortChanges(loads, len(m.Partitions))
+	p.note(func(s *pumpState) { s.oldest = sorted.oldest })
+	if !p.deliverAll(ctx, m, sorted.deliveries) {
+		return true
 	}
-	return more
+	p.note(func(s *pumpState) { s.failure = nil })
+	p.OnCore(func() {
+		for _, l := range loads {
+			l.cursor.delivered = max(l.cursor.delivered, l.end)
+		}
+	})
+	return more || sorted.bytes >= roundBytes
+}
+
+// deliverAll gives each primary one batch at a time, and reports whether all have been taken.
+func (p *pump) deliverAll(ctx context.Context, m *clustermap.Map, deliveries map[shardOfFeed]*delivery) bool {
+	byPrimary := map[clustermap.Member][]*delivery{}
+	for _, d := range deliveries {
+		primary := m.Partitions[d.partition].Leader
+		byPrimary[primary] = append(byPrimary[primary], d)
+	}
+	sending, ctx := errgroup.WithContext(ctx)
+	for _, some := range byPrimary {
+		sending.Go(func() error {
+			for _, d := range some {
+				if err := p.deliver(ctx, m.Standby.Term, d); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return sending.Wait() == nil
 }
 
 // collect runs on the core. Partitions take turns to come first, so a hot one keeps out no other.
@@ -132,8 +155,8 @@ func (p *pump) collect() (loads []*load, more bool) {
 	p.turn++
 	for i, left := 0, roundBytes; i < len(waiting); i++ {
 		partition := waiting[(p.turn+i)%len(waiting)]
-		c := p.cursorOf(partition)
-		p.trim(partition, c)
+		c := p.pumped.cursorOf(partition)
+		p.trimOutbox(partition, c, trimInterval)
 		pending := int(partition.Feeds().Tail - c.delivered)
 		if more = more || pending > max(left, 0); pending > 0 && left > 0 {
 			loads = append(loads, &load{OutboxView: partition.ViewOutbox(c.delivered, left), partition: partition.ID(), events: partition.Events(), cursor: c})
@@ -144,137 +167,135 @@ func (p *pump) collect() (loads []*load, more bool) {
 }
 
 // cursorOf starts each epoch at the head (F1).
-func (p *pump) cursorOf(partition *values.Partition) *outboxCursor {
-	c := p.cursors[partition.ID()]
+func (s *pumpState) cursorOf(partition *values.Partition) *outboxCursor {
+	if s.cursors == nil {
+		s.cursors = map[clustermap.PartitionID]*outboxCursor{}
+	}
+	c := s.cursors[partition.ID()]
 	if c == nil || c.epoch != partition.Applied().Epoch {
 		c = &outboxCursor{epoch: partition.Applied().Epoch}
-		p.cursors[partition.ID()] = c
+		s.cursors[partition.ID()] = c
 	}
 	c.delivered = max(c.delivered, partition.Feeds().Head)
 	return c
 }
 
-func (p *pump) trim(partition *values.Partition, c *outboxCursor) {
+func (n *Node) trimOutbox(partition *values.Partition, c *outboxCursor, interval time.Duration) {
 	spare := int64(c.delivered - max(c.trimmed, partition.Feeds().Head))
-	if spare > 0 && (spare >= feed.OutboxLimit(partition.Events())/trimParts || time.Since(c.trimmedAt) >= trimInterval) {
+	if spare > 0 && (spare >= feed.OutboxLimit(partition.Events())/trimParts || time.Since(c.trimmedAt) >= interval) {
 		c.trimmed, c.trimmedAt = c.delivered, time.Now()
-		p.host.Propose(partition.ID(), call.DeliveryPayload(c.delivered))
+		n.host.Propose(partition.ID(), call.DeliveryPayload(c.delivered))
 	}
 }
 
-// sortChanges reads the loads, and deals their changes out to the streams. It drops those of a feed that has been deleted.
-func sortChanges(loads []*load) (deliveries map[shardOfFeed]*delivery, oldest int64) {
-	deliveries = map[shardOfFeed]*delivery{}
-	add := func(f *clustermap.Feed, shard int, source feed.Source, change feed.Change) {
-		to := shardOfFeed{f.ID, shard}
-		d := deliveries[to]
-		if d == nil {
-			d = &delivery{shardOfFeed: to, key: feed.StreamKey(f.Name, shard)}
-			deliveries[to] = d
-		}
-		d.batch.Add(source, change)
-	}
+// A sorting has a round's changes by their streams.
+type sorting struct {
+	partitions int
+	deliveries map[shardOfFeed]*delivery
+	// bytes counts a change once for each stream that gets it.
+	bytes  int
+	oldest int64
+}
+
+// sortChanges reads the loads, and ends each where the round is full.
+func sortChanges(loads []*load, partitions int) *sorting {
+	s := &sorting{partitions: partitions, deliveries: map[shardOfFeed]*delivery{}}
 	for _, l := range loads {
 		l.end = l.From
 		for change := range feed.Changes(l.From, l.Read()) {
-			if l.end = change.End; oldest == 0 || 0 < change.Time && change.Time < oldest {
-				oldest = change.Time
+			if s.bytes >= roundBytes {
+				break
 			}
-			source := feed.Source{Partition: l.partition, Era: l.State.EraAt(change.End)}
-			op, key := feed.Peek(change.Record)
-			for ids := wire.NewReader(change.Feeds); ids.Len() > 0; {
-				switch f := l.events.Feed(ids.Uint()); {
-				case f == nil:
-				case op == feed.Gap:
-					for shard := range f.Shards {
-						add(f, shard, source, change)
-					}
-				default:
-					add(f, feed.ShardOf(f, key), source, change)
-				}
-			}
+			l.end = change.End
+			s.deal(change, feed.Source{Partition: l.partition, Era: l.State.EraAt(change.End)}, l.events)
 		}
 	}
-	return deliveries, oldest
+	return s
+}
+
+// deal passes over a feed that has been deleted.
+func (s *sorting) deal(change feed.Change, source feed.Source, events *clustermap.Events) {
+	if s.oldest == 0 || 0 < change.Time && change.Time < s.oldest {
+		s.oldest = change.Time
+	}
+	op, key := feed.Peek(change.Record)
+	for ids := wire.NewReader(change.Feeds); ids.Len() > 0; {
+		switch f := events.Feed(ids.Uint()); {
+		case f == nil:
+		case op == feed.Gap:
+			for _, shard := range feed.ShardsHearing(f, source.Partition, s.partitions) {
+				s.add(f, shard, source, change)
+			}
+		default:
+			s.add(f, feed.ShardOf(f, key), source, change)
+		}
+	}
+}
+
+func (s *sorting) add(f *clustermap.Feed, shard int, source feed.Source, change feed.Change) {
+	to := shardOfFeed{f.ID, shard}
+	d := s.deliveries[to]
+	if d == nil {
+		key := feed.StreamKey(f.Name, shard)
+		d = &delivery{shardOfFeed: to, key: key, partition: clustermap.SlotOf(key).Partition(s.partitions)}
+		s.deliveries[to] = d
+	}
+	before := len(d.batch.Bytes)
+	d.batch.Add(source, change)
+	s.bytes += len(d.batch.Bytes) - before
 }
 
 func putPayload(key string, feedID uint64, batch []byte) []byte {
 	return command.FeedPut.OwnPayload([]byte(key), binary.AppendUvarint(nil, feedID), batch)
 }
 
-// deliver tries until the stream has the batch, its feed has been deleted, or ctx ends.
-func (p *pump) deliver(ctx context.Context, d *delivery) {
+var errRoleChanged = errors.New("the cluster's role has changed")
+
+// deliver tries until the stream has the batch, or its feed has been deleted. A batch belongs to the term in which it was read,
+// since the cluster may have another's history after that.
+func (p *pump) deliver(round context.Context, term uint64, d *delivery) error {
+	ctx, cancel := context.WithTimeout(round, longestDelivery)
+	defer cancel()
 	frame := append([]byte{scriptsCommand}, putPayload(d.key, d.feed, d.batch.Bytes)...)
-	for m := p.Map(); ctx.Err() == nil && (m.Events.Feed(d.feed) != nil || m.Events.Revision < d.feed); m = p.Map() {
-		reply, err := p.courier.askPrimary(ctx, clustermap.SlotOf(d.key).Partition(len(m.Partitions)), frame)
+	for {
+		switch m := p.Map(); {
+		case !m.Standby.Role.ServesClients() || m.Standby.Term != term:
+			return errRoleChanged
+		case m.Events.Feed(d.feed) == nil && m.Events.Revision >= d.feed:
+			return nil
+		}
+		reply, err := p.courier.askPrimary(ctx, d.partition, frame)
 		if message := resp.ErrorMessage(reply); err == nil && message == "" {
-			return
+			return nil
 		} else if err == nil {
 			err = errors.New(message)
 		}
-		p.note(func(s *pumpState) { s.failure = err })
-		time.Sleep(pumpInterval)
+		if round.Err() == nil { // or else another stream is at fault
+			p.noteFailure(fmt.Errorf("%s: %w", d.key, err))
+		}
+		if sleep.For(ctx, pumpInterval); ctx.Err() != nil {
+			return err
+		}
 	}
 }
 
-// tendStreams makes the streams of new feeds, before they have any change, and deletes those of deleted feeds.
-func (n *Node) tendStreams(ctx context.Context) {
-	n.every(ctx, choreInterval, func() {
-		if n.Map().Events.Revision == 0 {
-			return
+func (p *pump) noteFailure(err error) {
+	p.note(func(s *pumpState) {
+		if s.failure == nil {
+			s.failingSince = time.Now()
 		}
-		var chores []*call.Request
-		n.OnCore(func() {
-			for id, payloads := range n.streamChores() {
-				for _, payload := range payloads {
-					chores = append(chores, &call.Request{Partition: id, Write: true, Payload: payload})
-				}
-			}
-		})
-		if len(chores) > 0 {
-			n.runOwn(chores, func() {}) // one that fails is found again
-		}
+		s.failure = err
 	})
 }
 
-// streamChores returns the payloads that each partition needs for that. It runs on the core.
-func (n *Node) streamChores() map[clustermap.PartitionID][][]byte {
-	chores, m := map[clustermap.PartitionID][][]byte{}, n.Map()
-	var open []string
-	for p, inbox := range n.openInboxes {
-		if events := p.Events(); events == nil || events.Feed(inbox.Feed) == nil {
-			chores[p.ID()] = append(chores[p.ID()], command.FeedDrop.OwnPayload([]byte(inbox.Key)))
-		}
-		open = append(open, inbox.Key)
+// stall returns for how long the pump has delivered nothing, and why.
+func (s *pumpState) stall() (time.Duration, error) {
+	s.Lock()
+	defer s.Unlock()
+	if s.failure == nil {
+		return 0, nil
 	}
-	for _, f := range m.Events.Feeds {
-		for shard := range f.Shards {
-			key := feed.StreamKey(f.Name, shard)
-			if id := clustermap.SlotOf(key).Partition(len(m.Partitions)); n.serves(id) && m.Standby.Role.ServesClients() && !slices.Contains(open, key) {
-				chores[id] = append(chores[id], putPayload(key, f.ID, nil))
-			}
-		}
-	}
-	return chores
-}
-
-// openInboxes yields those of the streams that are served here. It runs on the core.
-func (n *Node) openInboxes(yield func(*values.Partition, feed.Inbox) bool) {
-	for p := range n.served() {
-		for _, inbox := range feed.UnpackInboxes(p.Feeds().Inboxes) {
-			if inbox.Feed != 0 && !yield(p, inbox) {
-				return
-			}
-		}
-	}
-}
-
-func (n *Node) feedStreams() map[string]survey.Stream {
-	streams := map[string]survey.Stream{}
-	for _, inbox := range n.openInboxes {
-		streams[inbox.Key] = survey.Stream{Records: inbox.Count, Gaps: inbox.Gaps}
-	}
-	return streams
+	return time.Since(s.failingSince), s.failure
 }
 
 func (n *Node) feedLag() time.Duration {
@@ -303,10 +324,10 @@ func (n *Node) feedFigures() []figure {
 }
 
 func (n *Node) findFeedLag(found *control.Findings) {
-	if lag := n.feedLag(); lag >= worryingFeedLag {
-		n.pumped.Lock()
-		defer n.pumped.Unlock()
-		found.Notice("its changes reach the feeds %v late; the last failure to deliver them was: %v", lag.Round(time.Second), n.pumped.failure)
+	if stall, cause := n.pumped.stall(); stall >= worryingFeedLag {
+		found.Problem("it has delivered nothing to the feeds for %v, since it can't write to %v", stall.Round(time.Second), cause)
+	} else if lag := n.feedLag(); lag >= worryingFeedLag {
+		found.Notice("its changes reach the feeds %v late", lag.Round(time.Second))
 	}
 }
 

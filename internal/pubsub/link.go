@@ -90,7 +90,11 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 	if !l.hasAskedClock {
 		return nil, errOldRelay
 	}
-	if len(args) < 4 || h.audiences[Kind(args[1])] == nil || len(args[2]) > command.MaxChannelBytes {
+	longestName := command.MaxChannelBytes
+	if l.isNodes {
+		longestName = command.MaxKeyspaceChannelBytes
+	}
+	if len(args) < 4 || h.audiences[Kind(args[1])] == nil || len(args[2]) > longestName {
 		return nil, errBadRequest
 	}
 	request, topic := string(args[0]), Topic{Kind(args[1]), string(args[2])}

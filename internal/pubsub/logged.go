@@ -32,6 +32,12 @@ func (r *Relay) PublishLogged(message command.Message, took, applied time.Time, 
 }
 
 func (r *Relay) postLogged(message command.Message, role role, logged, applied time.Time, done func()) {
+	switch message.Loss {
+	case command.ChannelLost:
+		role = max(role, notice)
+	case command.SlotLost:
+		role = slotNotice
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	m := loggedLetter{appliedAt: applied.Sub(r.start), letter: &letter{

@@ -42,6 +42,8 @@ type Feeds struct {
 	// Era is that of the changes behind FormerEnd, and FormerEra that of the others. Package feed has the rules.
 	Era, FormerEra, FormerEnd uint64
 	Inboxes                   []byte // replaced as Metadata is
+	// EarlierEras has the end and the era, as varints, of each before FormerEra that the outbox still held as Era began. It needs clustermap.Level7.
+	EarlierEras []byte
 }
 
 // IsZero reports whether the partition has never had a part.
@@ -49,6 +51,11 @@ func (f *Feeds) IsZero() bool { return f.Tail == 0 && f.Era == 0 && len(f.Inboxe
 
 // EraAt returns that of the change that ends at an offset.
 func (f *Feeds) EraAt(end uint64) uint64 {
+	for in := wire.NewReader(f.EarlierEras); in.Len() > 0; {
+		if eraEnd, era := in.Uint(), in.Uint(); end <= eraEnd {
+			return era
+		}
+	}
 	if end <= f.FormerEnd {
 		return f.FormerEra
 	}
@@ -66,10 +73,10 @@ func (s *State) NewGeneration() Generation {
 // A catalogEntry is a partition's record in the catalog. Its fields are varints, but for those in quotes, which are strings:
 //
 //	area, home, epoch, seq, time, keys, bytes, last generation, next expiry, version base, big keys, "metadata",
-//	condemned, "settings", set back, origin, count, generation*count, ["locks and commit records", "scripts", [head, tail, "inboxes"]]
+//	condemned, "settings", set back, origin, count, generation*count, ["locks and commit records", "scripts", [head, tail, eras, "inboxes", ["earlier eras"]]]
 //
 // The generations are those of the large sorted sets that were in memory, which the next start loads. Format 1 has none, so it loads all.
-// What is in brackets needs clustermap.Level4 and Level6, and is left out if it is empty.
+// What is in brackets needs clustermap.Level4, Level6 and Level7, and is left out if it is empty.
 type catalogEntry struct {
 	state     State
 	condemned bool
@@ -100,6 +107,9 @@ func (e *catalogEntry) appendRecord(dst []byte) []byte {
 	if f := &s.Feeds; !f.IsZero() {
 		dst = wire.AppendBytes(wire.AppendUint(dst, f.Head, f.Tail, f.Era, f.FormerEra, f.FormerEnd), f.Inboxes)
 	}
+	if len(s.Feeds.EarlierEras) > 0 {
+		dst = wire.AppendBytes(dst, s.Feeds.EarlierEras)
+	}
 	return dst
 }
 
@@ -125,7 +135,10 @@ func (e *catalogEntry) parse(record []byte) error {
 		s.Scripts = bytes.Clone(r.Bytes())
 	}
 	if r.Len() > 0 && err == nil {
-		s.Feeds = Feeds{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), bytes.Clone(r.Bytes())}
+		s.Feeds = Feeds{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), bytes.Clone(r.Bytes()), nil}
+	}
+	if r.Len() > 0 && err == nil {
+		s.Feeds.EarlierEras = bytes.Clone(r.Bytes())
 	}
 	return errors.Join(err, r.Err())
 }

@@ -20,6 +20,7 @@ import (
 //	3 blocks                                               if there are locks or commit records
 //	4 scripts                                              if any are loaded
 //	5 head tail inboxes                                    if it has had a part in a feed
+//	7 eras                                                 if its outbox has outlasted more than one
 //	1 name flags version expiry count [final] ([expiry] element)*count   for each key
 //	6 piece                                                for each piece of the outbox
 //	2 key value                                            for each request-ID record
@@ -37,6 +38,7 @@ const (
 	itemScripts
 	itemFeeds
 	itemOutbox
+	itemEarlierEras
 )
 
 // Writer is a Visitor that writes a stream.
@@ -77,6 +79,10 @@ func (w *Writer) Begin(partition values.PartitionInfo) error {
 	if feeds := &partition.Feeds; !feeds.IsZero() {
 		w.putUints(itemFeeds, feeds.Head, feeds.Tail, feeds.Era, feeds.FormerEra, feeds.FormerEnd)
 		w.putString(feeds.Inboxes)
+	}
+	if eras := partition.Feeds.EarlierEras; len(eras) > 0 {
+		w.putUints(itemEarlierEras)
+		w.putString(eras)
 	}
 	return w.frames.sendFullFrames()
 }
@@ -142,6 +148,9 @@ func Read(source io.Reader, visitor values.Visitor) error {
 	if item == itemFeeds {
 		partition.Feeds = records.Feeds{Head: r.Uint(), Tail: r.Uint(), Era: r.Uint(), FormerEra: r.Uint(), FormerEnd: r.Uint(), Inboxes: r.readString(nil)}
 		item = r.Uint()
+	}
+	if item == itemEarlierEras {
+		partition.Feeds.EarlierEras, item = r.readString(nil), r.Uint()
 	}
 	if r.err == nil {
 		r.stopOn(visitor.Begin(partition))

@@ -1,6 +1,8 @@
 package values
 
 import (
+	"slices"
+
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -59,19 +61,93 @@ func (k *Key) ChangeVersion() uint64 {
 	return k.currentVersion()
 }
 
-// mostMessages keeps an entry's messages within what their IDs can count.
-const mostMessages = 1 << 19
+// ExpireAtOnce deletes a key that has been given an expiry which has passed.
+func (k *Key) ExpireAtOnce() {
+	if k.lastValue = nil; k.isToldWithValue() && k.tx.partition.Events() != nil && k.records.Settings.Level >= sinceEarlyExpiriesKeepValues {
+		k.lastValue = append([]byte{}, k.packed...)
+	}
+	k.Delete()
+	k.Note(ExpiredAtOnce)
+}
 
-// Notify adds a keyspace notification to the call's Messages. It charges nothing, since the setting must not change what a call may do.
+// EarlyExpiry describes the last ExpireAtOnce. It has no time.
+func (k *Key) EarlyExpiry() Expiry { return Expiry{Value: k.lastValue, HasValue: k.lastValue != nil} }
+
+// told is what an entry has told so far. A feed or a notification must not change what a call may do, so neither is charged to it.
+// Each has an allowance as large as the call's own instead, beyond which readers learn only that they have missed something.
+type told struct {
+	outboxBytes, notifiedBytes int64
+	// notifications counts those among the Messages.
+	notifications int
+	// gapped has the feeds, and lost the channels and slots, whose readers have been told of a loss.
+	gapped []uint64
+	lost   map[lostTopic]bool
+}
+
+type lostTopic struct {
+	channel string
+	slot    clustermap.Slot
+}
+
+// fitsAllowance counts some bytes toward one. Once that has been passed, nothing fits.
+func (tx *Tx) fitsAllowance(used *int64, bytes int) bool {
+	settings := &tx.records.Settings
+	if *used += int64(bytes); *used > settings.CallBytes && settings.CallBytes != 0 && settings.Level >= sinceTellingIsBounded {
+		return false
+	}
+	tx.Hold(int64(bytes))
+	return true
+}
+
+// ReserveInOutbox precedes the making of a change, and reports whether the entry may add it.
+func (tx *Tx) ReserveInOutbox(bytes int) bool { return tx.fitsAllowance(&tx.told.outboxBytes, bytes) }
+
+// NoteGap reports whether this is the entry's first for a feed. A reader reloads once the entry has committed, so it needs no other.
+func (tx *Tx) NoteGap(feedID uint64) (isFirst bool) {
+	if isFirst = !slices.Contains(tx.told.gapped, feedID); isFirst {
+		tx.told.gapped = append(tx.told.gapped, feedID)
+	}
+	return isFirst
+}
+
+const (
+	// mostMessages keeps an entry's messages, with a loss for each slot, within what their IDs can count.
+	mostMessages = 1 << 19
+	messageBytes = 256
+)
+
+// Notify adds a keyspace notification to the call's Messages, or has its subscribers closed.
 func (tx *Tx) Notify(channel string, payload []byte) {
-	const messageBytes = 256
 	tx.MustBeAlone() // a message leaves as its entry ends
-	if len(tx.Messages) < mostMessages && len(channel) <= command.MaxChannelBytes {
-		tx.Hold(int64(messageBytes + len(channel) + len(payload)))
-		tx.Messages = append(tx.Messages, command.Message{Channel: channel, Payload: tx.Clone(payload)})
-		tx.notifications++
+	hasID := len(tx.Messages) < mostMessages
+	switch {
+	case tx.records.Settings.Level < sinceTellingIsBounded && (!hasID || len(channel) > command.MaxChannelBytes):
+	case !hasID:
+		tx.notifyLoss(lostTopic{slot: clustermap.SlotOf(channel)}, command.Message{Channel: channel, Loss: command.SlotLost})
+	case tx.fitsAllowance(&tx.told.notifiedBytes, messageBytes+len(channel)+len(payload)):
+		tx.addNotification(command.Message{Channel: channel, Payload: tx.Clone(payload)})
+	default:
+		tx.notifyLoss(lostTopic{channel: channel}, command.Message{Channel: channel, Loss: command.ChannelLost})
 	}
 }
 
+// notifyLoss needs no limit: a key has one channel of its own, and the call has been charged more than this for the key.
+func (tx *Tx) notifyLoss(topic lostTopic, notice command.Message) {
+	if tx.told.lost[topic] {
+		return
+	}
+	if tx.told.lost == nil {
+		tx.told.lost = map[lostTopic]bool{}
+	}
+	tx.told.lost[topic] = true
+	tx.Hold(int64(messageBytes + len(notice.Channel)))
+	tx.addNotification(notice)
+}
+
+func (tx *Tx) addNotification(message command.Message) {
+	tx.Messages = append(tx.Messages, message)
+	tx.told.notifications++
+}
+
 // HasPublished reports whether the call has any Messages of its own.
-func (tx *Tx) HasPublished() bool { return len(tx.Messages) > tx.notifications }
+func (tx *Tx) HasPublished() bool { return len(tx.Messages) > tx.told.notifications }

@@ -30,7 +30,7 @@ func (tx *Tx) Next(position records.Position) (started bool) {
 		return false
 	}
 	tx.keys[0].keyCharges = keyCharges{}
-	tx.meter, tx.watch = meter{}, deadlineWatch{}
+	tx.meter, tx.watch, tx.told = meter{}, deadlineWatch{}, told{}
 	tx.advanceTo(position)
 	return true
 }

@@ -32,6 +32,8 @@ type Key struct {
 	changed bool
 	reaped  bool // see Reap
 	effects Effects
+	// lastValue is nil unless ExpireAtOnce has kept one.
+	lastValue []byte
 	// unrecorded says that all of its last change has been saved but its record, which a joint Tx writes as it ends.
 	unrecorded bool
 	keyCharges

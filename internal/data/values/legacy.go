@@ -28,6 +28,14 @@ const (
 	sinceDropsWait = clustermap.Level5
 	// A restore or a forced recovery gives versions no head start over the time, and none is noted.
 	sinceVersionLead = clustermap.Level5
+	// A key that is given an expiry which has passed is told without its value.
+	sinceEarlyExpiriesKeepValues = clustermap.Level7
+	// A call may tell any number of bytes. A notification with a long channel, or beyond mostMessages, is dropped unnoticed.
+	sinceTellingIsBounded = clustermap.Level7
+	// A new era drops what the outbox still has of the one before the last.
+	sinceOutboxesOutlastEras = clustermap.Level7
+	// A restore leaves out every key whose expiry has passed.
+	sinceRestoresTellExpiries = clustermap.Level7
 	// A hash's version does not rise as its fields expire.
 	sinceFieldVersions = clustermap.Level5
 )

@@ -2,6 +2,7 @@ package values
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/data/records"
@@ -37,7 +38,7 @@ func (tx *Tx) Generation() uint32 { return tx.records.Applied.Epoch.Generation()
 // OutboxBytes is how much the outbox holds.
 func (tx *Tx) OutboxBytes() int64 { return int64(tx.records.Feeds.Tail - tx.records.Feeds.Head) }
 
-// AddToOutbox appends a string. It charges nothing, since a feed must not change what a call may do.
+// AddToOutbox appends a string. See ReserveInOutbox.
 func (tx *Tx) AddToOutbox(change []byte) {
 	tx.mustBeWritable()
 	before := len(tx.outbox)
@@ -67,12 +68,19 @@ func (tx *Tx) TrimOutbox(offset uint64) {
 // EmptyOutbox forgets all of it.
 func (tx *Tx) EmptyOutbox() { tx.TrimOutbox(tx.records.Feeds.Tail) }
 
-// StartEra puts later changes above any that lost entries have made (F3). It keeps those of the last era, but of none before.
+// StartEra puts later changes above any that lost entries have made (F3). What the outbox holds keeps its era.
 // It takes the time too, since a generation can be used again once the controllers have been rolled back.
 func (tx *Tx) StartEra() {
 	const timeBits = 44
 	state := &tx.records.Feeds
-	tx.TrimOutbox(state.FormerEnd)
+	switch earlier := state.EarlierEras; {
+	case tx.records.Settings.Level < sinceOutboxesOutlastEras:
+		tx.TrimOutbox(state.FormerEnd)
+	case state.Head < state.FormerEnd:
+		state.EarlierEras = wire.AppendUint(slices.Clip(earlier), state.FormerEnd, state.FormerEra)
+	default:
+		state.EarlierEras = nil
+	}
 	state.FormerEra, state.FormerEnd = state.Era, state.Tail
 	state.Era = max(state.Era+1, uint64(tx.Generation())<<timeBits|uint64(tx.Time()))
 }

@@ -49,6 +49,9 @@ type Expiry struct {
 	HasValue bool
 }
 
+// IsAfter takes an expiry with no time for one that a command has just caused.
+func (e Expiry) IsAfter(ownTime int64) bool { return e.At == 0 || ownTime < e.At }
+
 // Reap removes the key if it awaits that, and reports whether there is an expiry to tell of. It must precede any change.
 func (k *Key) Reap() (_ Expiry, isTold bool) {
 	h := &k.stored
@@ -60,6 +63,17 @@ func (k *Key) Reap() (_ Expiry, isTold bool) {
 		return Expiry{h.expiresAt, k.tx.getKey(k.name()).packed, true}, true
 	}
 	return Expiry{At: h.expiresAt}, h.lastsToExpiry(k.records.Scan, k.records.Area)
+}
+
+// RestoreExpiry is SetExpiresAt for a key from a backup. One that has fallen due since stays until it is reaped, if anybody follows it.
+func (k *Key) RestoreExpiry(unixMilli int64) {
+	isDue, now := k.exists() && unixMilli != 0 && unixMilli <= k.tx.Time(), k.records.OwnTime
+	if isDue && k.records.Settings.Level >= sinceRestoresTellExpiries && mayAwaitReaping(k.tx.partition.Events(), k.name(), now) {
+		k.touch()
+		k.expiresAt = now // the feed may be younger than its own moment
+	} else {
+		k.SetExpiresAt(unixMilli)
+	}
 }
 
 // awaitsReaping is false if only the disk could tell.
@@ -84,8 +98,8 @@ func (s *Snapshot) walkUnreaped(scan records.ScanFunc, name []byte, h *header, p
 }
 
 const (
-	// One search finds about so many keys, and bytes of their names, at most. A reap of more might pass a call's limits for ever.
-	reapKeys, reapBytes = 512, 256 * kibibyte
+	// One search finds about so many bytes of names at most. A reap of more might pass a call's limits for ever.
+	reapBytes = 256 * kibibyte
 	// A search looks so far ahead, for the time of the next.
 	reapLookAheadMillis = 1000
 )
@@ -98,8 +112,8 @@ type reapBound struct {
 }
 
 // SearchOverdue returns nil if no key can await reaping at now. Otherwise the caller must run the search, off the core, and
-// start no other until done has been called on the core. That gets the first such keys that are not locked.
-func (p *Partition) SearchOverdue(now int64, done func(names [][]byte)) (search func()) {
+// start no other until done has been called on the core. That gets those of the first most keys that are not locked, and whether more may be due.
+func (p *Partition) SearchOverdue(now int64, most int, done func(names [][]byte, isCut bool)) (search func()) {
 	state, events, bound := p.State(), p.Events(), &p.reapBound
 	if events == nil || !events.TellsExpiries() || state.NextExpiry == 0 || p.Busy() { // an open Tx may have set an expiry that the list lacks
 		return nil
@@ -115,14 +129,14 @@ func (p *Partition) SearchOverdue(now int64, done func(names [][]byte)) (search 
 	list := p.Capture(state.Area.ExpiriesFrom(from))
 	return func() {
 		_ = p.store.WhileOpen(func() error { // or else nothing waits for done
-			names, first := readOverdue(list, events, now)
+			names, first, isCut := readOverdue(list, events, now, most)
 			p.store.OnCore(func() {
 				bound.from = min(bound.from, first)
 				p.LoadHeaders(names, records.Usual, func() {
 					done(slices.DeleteFunc(names, func(name []byte) bool {
 						l, known := p.peekKey(name)
 						return known && !l.awaitsReaping(events, name, now) || p.Blocks().LockOn(name) != nil
-					}))
+					}), isCut)
 				})
 			})
 			return nil
@@ -131,7 +145,7 @@ func (p *Partition) SearchOverdue(now int64, done func(names [][]byte)) (search 
 }
 
 // readOverdue consumes a snapshot of the list by expiry. That also lists a hash at its fields' expiries.
-func readOverdue(list *records.RangeSnapshot, events *clustermap.Events, now int64) (names [][]byte, first int64) {
+func readOverdue(list *records.RangeSnapshot, events *clustermap.Events, now int64, most int) (names [][]byte, first int64, isCut bool) {
 	defer list.Close()
 	first = now + reapLookAheadMillis
 	size := 0
@@ -142,7 +156,8 @@ func readOverdue(list *records.RangeSnapshot, events *clustermap.Events, now int
 				names, size = append(names, slices.Clone(name)), size+len(name)
 			}
 		}
-		return len(names) < reapKeys && size < reapBytes && (moment <= now || moment < first)
+		isCut = len(names) >= most || size >= reapBytes
+		return !isCut && (moment <= now || moment < first)
 	})
-	return names, first
+	return names, first, isCut
 }

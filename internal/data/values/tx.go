@@ -36,10 +36,10 @@ type Tx struct {
 	keys            []*Key          // those beyond its length are kept for reuse
 	byName          map[string]*Key // the keys after the first searchedKeys
 	// Messages are those that the call has published. A rollback drops them.
-	Messages      []command.Message
-	notifications int               // among those
-	outbox        []byte            // its end, which has no record yet
-	dropped       []idtable.Request // see DropReply
+	Messages []command.Message
+	told     told
+	outbox   []byte            // its end, which has no record yet
+	dropped  []idtable.Request // see DropReply
 
 	// keyBuffer and valueBuffer hold one record while it is being put together.
 	keyBuffer, valueBuffer []byte
@@ -197,7 +197,7 @@ func (tx *Tx) Abandon() {
 // It costs what the changes did, and evicts nothing.
 func (tx *Tx) RollBack() {
 	tx.MustBeAlone()
-	tx.Messages, tx.notifications, tx.dropped, tx.outbox = nil, 0, nil, tx.outbox[:0]
+	tx.Messages, tx.told, tx.dropped, tx.outbox = nil, told{}, nil, tx.outbox[:0]
 	position := tx.records.Applied
 	tx.releaseKeys()
 	tx.records.RollBack()
@@ -306,7 +306,7 @@ func (tx *Tx) releaseKeys() {
 }
 
 func (tx *Tx) retire() {
-	tx.Messages, tx.notifications, tx.dropped, tx.outbox = nil, 0, nil, tx.outbox[:0]
+	tx.Messages, tx.told, tx.dropped, tx.outbox = nil, told{}, nil, tx.outbox[:0]
 	s := tx.partition.store
 	if p := tx.partition; p.sharedIsStale {
 		p.sharedIsStale = false

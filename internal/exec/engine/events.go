@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"lanternfall.example/tallow/internal/base/buffers"
+	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/call"
@@ -19,7 +20,10 @@ import (
 const errFeedIsReadOnly command.Error = "ERR this key belongs to a feed, and takes no writes but those of consumer groups"
 
 // eventBuffers are working memory for one change.
-type eventBuffers struct{ feedIDs, change []byte }
+type eventBuffers struct {
+	feedIDs, change []byte
+	effects         []values.Effects
+}
 
 // runTelling runs a write for runWrite, which has noted its keys' lifetimes.
 func (x *execution) runTelling(cmd *command.Command, events *clustermap.Events) {
@@ -46,15 +50,19 @@ func (x *execution) runTelling(cmd *command.Command, events *clustermap.Events) 
 	if cmd.Spec.Is(command.PerPartition) && !resp.IsError(x.out.Body[start:]) {
 		x.addGap(events, feed.Flushed)
 	}
+	x.takeEffects(cmd)
 	for i, before := range x.lifetimes {
-		name := cmd.KeyAt(i)
+		name, effects := cmd.KeyAt(i), x.effects[i]
 		key := x.tx.Key(name)
-		effects, exists := key.TakeEffects(), key.Type() != values.TypeNone
+		exists := key.Type() != values.TypeNone
+		isUnseen := before == absent && !exists
 		switch {
-		case effects == 0 || before == absent && !exists || feed.IsOwnKey(name):
-		case effects&values.ExpiredAtOnce != 0:
-			x.tellExpiry(events, name, values.Expiry{}, x.requestID())
-		default:
+		case effects == 0 || x.isOwnKey(name):
+		case effects&values.ExpiredAtOnce != 0 && !isUnseen:
+			x.tellExpiry(events, name, key.EarlyExpiry(), x.requestID())
+		case effects&values.ExpiredAtOnce != 0 && x.scope.Level() >= sinceLateTimersFire: // of which Valkey sends no notification
+			x.feedExpiry(events, name, key.EarlyExpiry(), x.requestID())
+		case !isUnseen:
 			if events.Notify.Tells(clustermap.NotifyGeneric) {
 				x.notify(events, genericEvent(cmd, i, effects, exists), name)
 			}
@@ -67,12 +75,28 @@ func (x *execution) runTelling(cmd *command.Command, events *clustermap.Events) 
 	}
 }
 
+// takeEffects gives each key's to one of its mentions. If those have values, that is the last, whose value has stayed.
+func (x *execution) takeEffects(cmd *command.Command) {
+	count, lastCounts := len(x.lifetimes), cmd.Spec.Keys.Step > 1 && x.scope.Level() >= sinceLastMentionsAreFed
+	x.effects = values.Grow(x.tx, x.effects[:0], count)[:count]
+	for i := range count {
+		if lastCounts {
+			i = count - 1 - i
+		}
+		x.effects[i] = x.tx.Key(cmd.KeyAt(i)).TakeEffects()
+	}
+}
+
+func (x *execution) isOwnKey(name []byte) bool {
+	return feed.IsOwnKey(name) || x.call.Step != nil && x.scope.Level() >= sinceOldScratchIsHidden && feed.IsOldScratchKey(name)
+}
+
 func takesWrites(f *clustermap.Feed) bool { return !f.OnlyExpired }
 
 var groupCommands = map[string]bool{"xgroup": true, "xreadgroup": true, "xack": true, "xclaim": true, "xautoclaim": true}
 
 func mayUseFeed(cmd *command.Command, key int) bool {
-	return cmd.Spec == command.FeedPut || cmd.Spec == command.FeedDrop || groupCommands[cmd.Spec.Name] || cmd.AccessAt(key) == command.ReadAccess && !cmd.Spec.IsOwn()
+	return cmd.Spec == command.FeedPut || cmd.Spec == command.FeedDrop || cmd.Spec == command.FeedTrim || groupCommands[cmd.Spec.Name] || cmd.AccessAt(key) == command.ReadAccess && !cmd.Spec.IsOwn()
 }
 
 // argumentsFor returns those that a key's record shows. A command that treats each key alike shows only that key's, and MSETEX
@@ -109,7 +133,7 @@ func genericEvent(cmd *command.Command, key int, effects values.Effects, exists 
 
 func (x *execution) notify(events *clustermap.Events, event string, name []byte) {
 	if event != "" && events.Notify&clustermap.NotifyKeyspace != 0 {
-		x.tx.Notify("__keyspace@0__:"+string(name), []byte(event))
+		x.tx.Notify(command.KeyspacePrefix+string(name), []byte(event))
 	}
 	if event != "" && events.Notify&clustermap.NotifyKeyevent != 0 {
 		x.tx.Notify("__keyevent@0__:"+event, name)
@@ -123,18 +147,20 @@ func (x *execution) reap(key *values.Key, name []byte) {
 	}
 }
 
-// tellExpiry takes one with no time for one that a command has just caused.
 func (x *execution) tellExpiry(events *clustermap.Events, name []byte, expiry values.Expiry, requestID []byte) {
-	follows := func(since int64) bool { return expiry.At == 0 || since < expiry.At }
-	if x.findFeeds(events, name, func(f *clustermap.Feed) bool { return follows(f.Since) }) {
+	x.feedExpiry(events, name, expiry, requestID)
+	if events.Notify.Tells(clustermap.NotifyExpired) && expiry.IsAfter(events.NotifySince) {
+		x.notify(events, "expired", name)
+	}
+}
+
+func (x *execution) feedExpiry(events *clustermap.Events, name []byte, expiry values.Expiry, requestID []byte) {
+	if x.findFeeds(events, name, func(f *clustermap.Feed) bool { return expiry.IsAfter(f.Since) }) {
 		value := resp.AppendNull(nil)
 		if expiry.HasValue {
 			value = resp.AppendBulk(nil, expiry.Value)
 		}
 		x.addChange(events, &feed.Record{Op: feed.Expired, Version: x.tx.Version(), ID: requestID, Key: name, Args: [][]byte{name}, Reply: value})
-	}
-	if events.Notify.Tells(clustermap.NotifyExpired) && follows(events.NotifySince) {
-		x.notify(events, "expired", name)
 	}
 }
 
@@ -157,26 +183,48 @@ func (x *execution) findFeeds(events *clustermap.Events, name []byte, takes func
 	return len(x.feedIDs) > 0
 }
 
-// addChange never waits for room. A full outbox gives way to a gap, which also stands for this change (F2).
+// addChange never waits for room. A gap stands for the change if the entry has used up its allowance, or the outbox is full (F2).
 func (x *execution) addChange(events *clustermap.Events, record *feed.Record) {
-	if x.tx.OutboxBytes() >= feed.OutboxLimit(events) {
-		x.tx.EmptyOutbox()
-		x.addGap(events, feed.Overflown)
-		return
+	switch {
+	case !x.tx.ReserveInOutbox(len(x.feedIDs) + record.Size()):
+		x.addGapFor(x.ungapped(), feed.Overflown)
+	case x.tx.OutboxBytes() >= feed.OutboxLimit(events):
+		x.shedOutbox(events)
+	default:
+		x.change = record.Append(feed.StartChange(x.change[:0], x.entry.Time, x.feedIDs))
+		x.tx.AddToOutbox(x.change)
+		x.change = buffers.Recycle(x.change, maxIdleReplyBytes)
 	}
-	x.change = record.Append(feed.StartChange(x.change[:0], x.entry.Time, x.feedIDs))
-	x.tx.AddToOutbox(x.change)
-	x.change = buffers.Recycle(x.change, maxIdleReplyBytes)
 }
 
+func (x *execution) shedOutbox(events *clustermap.Events) {
+	x.tx.EmptyOutbox()
+	x.addGap(events, feed.Overflown)
+}
+
+// addGap gives one to every feed.
 func (x *execution) addGap(events *clustermap.Events, cause feed.Cause) {
 	var all []byte
 	for _, f := range events.Feeds {
 		all = binary.AppendUvarint(all, f.ID)
 	}
-	if all != nil {
-		x.tx.AddToOutbox(cause.Record().Append(feed.StartChange(nil, x.entry.Time, all)))
+	x.addGapFor(all, cause)
+}
+
+func (x *execution) addGapFor(feedIDs []byte, cause feed.Cause) {
+	if len(feedIDs) > 0 {
+		x.tx.AddToOutbox(cause.Record().Append(feed.StartChange(nil, x.entry.Time, feedIDs)))
 	}
+}
+
+// ungapped returns those of the next change's feeds that have had no gap for the entry's allowance.
+func (x *execution) ungapped() (feedIDs []byte) {
+	for in := wire.NewReader(x.feedIDs); in.Len() > 0; {
+		if id := in.Uint(); x.tx.NoteGap(id) {
+			feedIDs = binary.AppendUvarint(feedIDs, id)
+		}
+	}
+	return feedIDs
 }
 
 // takeUpEvents follows an entry of settings, which every generation starts with.
@@ -205,9 +253,13 @@ func (x *execution) takeUpEvents() {
 	}
 }
 
-// applyDelivery forgets the changes that every stream has.
+// applyDelivery forgets the changes that every stream has, or else all of them (F7).
 func (x *execution) applyDelivery() error {
 	offset, err := call.DeliveredOffset(x.call.Payload)
-	x.tx.TrimOutbox(offset)
+	if events := x.partition.Events(); offset == feed.ShedAll && events != nil {
+		x.shedOutbox(events)
+	} else {
+		x.tx.TrimOutbox(offset)
+	}
 	return err
 }

@@ -88,7 +88,7 @@ func (n *node) reapOverdue() {
 	var names [][]byte
 	var search func()
 	n.await(func(done func()) bool {
-		if search = n.engine.Store().Partition(testPartition).SearchOverdue(n.now, func(found [][]byte) { names = found; done() }); search != nil {
+		if search = n.engine.Store().Partition(testPartition).SearchOverdue(n.now, 512, func(found [][]byte, _ bool) { names = found; done() }); search != nil {
 			go search()
 		}
 		return search == nil
@@ -135,7 +135,8 @@ func TestEveryWriteThatChangesAVersionLeavesOneRecord(t *testing.T) {
 		for key, was := range before {
 			is := n.call("VERSION", key).Int
 			own := slices.DeleteFunc(slices.Clone(records), func(r resp.Value) bool { return r.Field("key").Text() != key })
-			if len(own) > 1 || (len(own) == 1) != (is != was) || is != was && is != 0 && own[0].Field("version").Text() != fmt.Sprint(is) {
+			isLateTimer := was == 0 && is == 0 && len(own) == 1 && own[0].Field("op").Text() == "expired" && cmd.Spec.Is(command.SetsExpiry)
+			if len(own) > 1 || (len(own) == 1) != (is != was || isLateTimer) || is != was && is != 0 && own[0].Field("version").Text() != fmt.Sprint(is) {
 				t.Fatalf("%.300q took %s from version %d to %d, and left %.500v", args, key, was, is, own)
 			}
 			told += len(own)
@@ -278,7 +279,7 @@ func TestStreamTakesEachChangeOnceOrShowsAGap(t *testing.T) {
 
 	home.epoch = home.epoch.NextGeneration()
 	home.setEvents(feedOf("k"))
-	deliver(`3 gap ["reset"] null`, `4 incrby ["k","5"] 6`, `5 gap ["flushall"] null`, `6 gap ["reset"] null`)
+	deliver(`3 gap ["reset"] null`, `4 incrby ["k","5"] 6`, `5 gap ["flushall"] null`, `100000000000006 gap ["reset"] null`)
 }
 
 func TestPromotionNeitherLosesNorRepeatsWhatAnOutboxHolds(t *testing.T) {

@@ -58,6 +58,12 @@ const (
 	sinceOwnTimesInStacks = clustermap.Level6
 	// An entry of settings ages the request IDs before it takes effect.
 	sinceIDHolds = clustermap.Level6
+	// A feed shows the first value of a key that MSET names twice.
+	sinceLastMentionsAreFed = clustermap.Level7
+	// A new key that is set with an expiry which has passed leaves no record in a feed.
+	sinceLateTimersFire = clustermap.Level7
+	// The scratch keys of release 0.4 are told like any other.
+	sinceOldScratchIsHidden = clustermap.Level7
 	// A node's pop that has run without its verdict leaves no record.
 	sinceSweptPopsAreNoted = clustermap.Level6
 )

@@ -68,8 +68,7 @@ func (c *run) moment(i int, unit timeUnit, least int64) int64 {
 // expireAt gives an existing key an expiry, or deletes it if that moment has come.
 func (c *run) expireAt(key *values.Key, moment int64) {
 	if moment <= c.Now {
-		key.Delete()
-		key.Note(values.ExpiredAtOnce)
+		key.ExpireAtOnce()
 	} else {
 		key.Note(values.GivenExpiry)
 		key.SetExpiresAt(moment)

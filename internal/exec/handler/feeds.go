@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"sort"
 
 	"lanternfall.example/tallow/internal/data/stream"
 	"lanternfall.example/tallow/internal/data/values"
@@ -17,6 +18,7 @@ func init() {
 	byOpcode[command.Reap.Opcode] = func(c *run) { c.okay() }
 	byOpcode[command.FeedPut.Opcode] = putInFeed
 	byOpcode[command.FeedDrop.Opcode] = dropFeed
+	byOpcode[command.FeedTrim.Opcode] = trimFeed
 }
 
 // recordOverhead is about what a stream's pages spend on a record beside its body.
@@ -44,6 +46,9 @@ func putInFeed(c *run) {
 	w := feedWriter{Stream: openFeedStream(key), inbox: inbox}
 	if last := (stream.ID{Time: inbox.LastTime, Seq: inbox.Count}); w.Last != last || inbox.Feed != id || inbox.Generation != c.Tx.Generation() { // F4
 		inbox.LastTime, inbox.Count = max(last.Time, w.Last.Time), max(last.Seq, w.Last.Seq)
+		if c.Level() >= sinceCountsNameHistories {
+			inbox.Count = feed.InHistory(inbox.Count, c.Tx.Generation())
+		}
 		w.add(c.readClock(), feed.Reset.Record().Append(nil))
 	}
 	for source, change := range (&feed.Batch{Bytes: c.args[3]}).All() {
@@ -52,7 +57,7 @@ func putInFeed(c *run) {
 			w.add(change.Time, change.Record)
 		}
 	}
-	w.trim(events.Feed(id).MaxBytes / int64(events.Feed(id).Shards))
+	trimRecords(w.Stream, w.BodyBytes()+int64(w.Len())*recordOverhead-events.Feed(id).MaxBytes/int64(events.Feed(id).Shards))
 	w.Close()
 	inbox.Feed, inbox.Generation = id, c.Tx.Generation()
 	c.Tx.SetInboxes(inboxes.Pack())
@@ -90,19 +95,58 @@ func (w *feedWriter) add(time int64, record []byte) {
 	w.Append(stream.ID{Time: in.LastTime, Seq: in.Count}, record)
 }
 
-// trim leaves a gap in place of the oldest records (F5). A restored stream that is far too long shrinks in steps, which no limit refuses.
-func (w *feedWriter) trim(most int64) {
+// trimRecords leaves a gap in place of the oldest (F5). A restored stream that is far too long shrinks in steps, which no limit refuses.
+func trimRecords(s *stream.Stream, bytes int64) {
 	const mostTrimmed = 8 << 20
-	excess, count := min(w.BodyBytes()+int64(w.Len())*recordOverhead-most, mostTrimmed), 0
+	excess, count := min(bytes, mostTrimmed), 0
 	if excess <= 0 {
 		return
 	}
-	w.Entries(stream.All, func(e stream.Entry) bool {
+	s.Entries(stream.All, func(e stream.Entry) bool {
 		count, excess = count+1, excess-int64(e.Size()+recordOverhead)
 		return excess > -4*recordOverhead // which leaves room for the gap
 	})
-	w.Trim(count - 1)
-	w.ReplaceFirst(feed.Trimmed.Record().Append(nil))
+	s.Trim(count - 1)
+	s.ReplaceFirst(feed.Trimmed.Record().Append(nil))
+}
+
+func trimFeed(c *run) {
+	bytes, _ := binary.Varint(c.args[2])
+	c.withStream(1, func(s *stream.Stream) {
+		if c.okay(); s != nil && s.Len() > 1 {
+			trimRecords(s, bytes)
+		}
+	})
+}
+
+// resumeAfter returns the ID after which a reader goes on. That is its cursor, unless this stream is a feed's,
+// and another history gave the cursor out. The reader then starts at a gap (F8).
+func resumeAfter(s *stream.Stream, name []byte, cursor stream.ID) stream.ID {
+	if s == nil || !feed.IsStream(name) || feed.HistoryOf(s.Top().Seq) == 0 || !feed.IsCount(cursor.Seq) {
+		return cursor
+	}
+	reached := lastThrough(s, cursor).Seq
+	if reached == cursor.Seq || feed.HistoryOf(reached) == 0 { // or else a gap is still ahead
+		return cursor
+	}
+	history := min(feed.HistoryOf(cursor.Seq)+1, feed.HistoryOf(reached))
+	first := stream.ID{Seq: feed.InHistory(0, history)}
+	first.Time = uint64(sort.Search(int(s.Top().Time), func(time int) bool {
+		return lastThrough(s, stream.ID{Time: uint64(time), Seq: math.MaxUint64}).Seq >= first.Seq
+	}))
+	return first
+}
+
+// lastThrough returns the highest ID that is not above another, or else zero. It looks at no entry for a reader that has caught up.
+func lastThrough(s *stream.Stream, id stream.ID) (last stream.ID) {
+	if !id.Before(s.Top()) {
+		return s.Top()
+	}
+	s.Entries(stream.Range{High: id, Backward: true}, func(e stream.Entry) bool {
+		last = e.ID
+		return false
+	})
+	return last
 }
 
 func dropFeed(c *run) {

@@ -24,6 +24,8 @@ const (
 	sinceFillsKeepLiveKeys = clustermap.Level5
 	// A script's PUBLISH does not ask how many subscribers there are.
 	sinceScriptsCountReach = clustermap.Level5
+	// A feed's count does not leap with the generation.
+	sinceCountsNameHistories = clustermap.Level7
 	// IFNE is a syntax error in SET.
 	sinceIfDifferent = clustermap.Level6
 )

@@ -1,6 +1,7 @@
 package handler
 
 import (
+	"bytes"
 	"math"
 
 	"lanternfall.example/tallow/internal/data/stream"
@@ -124,6 +125,9 @@ func entryRange(c *run, ids stream.Range) {
 		case count <= 0:
 			c.NullArray()
 		default:
+			if cursor, isOpen := bytes.CutPrefix(c.args[2], []byte("(")); isOpen && !ids.Backward {
+				ids.Low = c.startOfPlainRead(s, c.args[1], cursor).Next()
+			}
 			c.entries(s, ids, count, nil)
 		}
 	})

@@ -26,7 +26,7 @@ func readStreams(c *run) {
 		c.withStream(i, func(s *stream.Stream) {
 			if key, after := c.args[i], c.args[i+keys.len()]; read.InGroup {
 				served += oneIf(c.readInGroup(s, &read, key, after))
-			} else if id := startOfRead(s, after); s != nil && id.Before(s.Top()) {
+			} else if id := c.startOfPlainRead(s, key, after); s != nil && id.Before(s.Top()) {
 				c.named(key)
 				c.entries(s, idsAfter(id), read.Count, nil)
 				served++
@@ -74,6 +74,15 @@ func startOfRead(s *stream.Stream, text []byte) stream.ID {
 	}
 	id, _ := parseStreamID(text, 0)
 	return id
+}
+
+// startOfPlainRead is startOfRead for a reader that keeps its own cursor.
+func (s *Scope) startOfPlainRead(of *stream.Stream, name, text []byte) stream.ID {
+	id := startOfRead(of, text)
+	if s.Level() < sinceCountsNameHistories || isLastEntry(text) {
+		return id
+	}
+	return resumeAfter(of, name, id)
 }
 
 // startInGroup is startOfRead for XREADGROUP, which takes the highest ID for >.
@@ -188,7 +197,8 @@ func Unread(p *values.Partition, name []byte, cursor call.Cursor, most int) int 
 	count := most
 	p.PeekStream(name, func(s *stream.Stream) {
 		if !cursor.InGroup {
-			count *= oneIf(startOfRead(s, []byte(cursor.Name)).Before(s.Top()))
+			text, scope := []byte(cursor.Name), Scope{Partition: p}
+			count *= oneIf(startOfRead(s, text).Before(s.Top()) || scope.startOfPlainRead(s, name, text).Before(s.Top()))
 			return
 		}
 		switch group := s.Group([]byte(cursor.Name)); {

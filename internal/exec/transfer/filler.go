@@ -118,7 +118,7 @@ func (f *filler) EndKey(expiresAt int64, frozen bool) {
 	if expiresAt != 0 {
 		expiresAt -= f.lead
 	}
-	f.key.SetExpiresAt(expiresAt)
+	f.key.RestoreExpiry(expiresAt)
 }
 
 // requestIDs ends the batch's pauses, since no rollback undoes a change to the table.

@@ -5,7 +5,13 @@ import "lanternfall.example/tallow/internal/proto/clustermap"
 // MaxChannelBytes bounds the name of a channel or a pattern, and so the time that it takes to match the two.
 const MaxChannelBytes = 4096
 
-// ErrChannelTooLong refuses a name beyond that.
+// KeyspacePrefix and a key's name make a channel, which may be as long as MaxKeyspaceChannelBytes. Only a pattern can reach such a one.
+const (
+	KeyspacePrefix          = "__keyspace@0__:"
+	MaxKeyspaceChannelBytes = len(KeyspacePrefix) + MaxKeyBytes
+)
+
+// ErrChannelTooLong refuses a name beyond MaxChannelBytes.
 const ErrChannelTooLong Error = "ERR a channel or a pattern may have 4096 bytes at most"
 
 // ErrIDWithoutKey refuses a message under ONCE, unless it leads a block that has a key to remember the ID by.
@@ -18,7 +24,18 @@ type Message struct {
 	Sharded bool
 	// ID is zero until a log or a relay has given it one.
 	ID MessageID
+	// Loss is set if it has no payload, and stands for notifications that were dropped.
+	Loss Loss
 }
+
+// A Loss says whose subscribers must be closed: those of the message's channel, or of any channel in its slot.
+type Loss uint8
+
+// The zero Loss is that of a whole message.
+const (
+	ChannelLost Loss = iota + 1
+	SlotLost
+)
 
 // A MessageID tells a repeat from a new message. A source's numbers rise, and are above zero.
 type MessageID struct{ Source, Number uint64 }

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"iter"
+	"math"
 
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -80,6 +81,9 @@ func (b *Batch) All() iter.Seq2[Source, Change] {
 		}
 	}
 }
+
+// ShedAll is the offset of a delivery that empties an outbox and leaves a gap (F7). It needs clustermap.Level7.
+const ShedAll = math.MaxUint64
 
 // OutboxLimit is the size at which an outbox overflows.
 func OutboxLimit(events *clustermap.Events) (limit int64) {

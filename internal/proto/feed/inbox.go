@@ -2,6 +2,8 @@ package feed
 
 import (
 	"cmp"
+	"iter"
+	"math"
 	"slices"
 
 	"lanternfall.example/tallow/internal/base/wire"
@@ -21,6 +23,23 @@ type Inbox struct {
 	// marks are in the order of their partitions.
 	marks []mark
 }
+
+// historySpan is more records than a stream ever gets. Above it, a count has the generation in which the stream was last reset (F8).
+const historySpan = 1e14
+
+// HistoryOf returns that generation.
+func HistoryOf(count uint64) uint32 { return uint32(count / historySpan) }
+
+// RecordsIn returns the rest of a count.
+func RecordsIn(count uint64) uint64 { return count % historySpan }
+
+// InHistory moves a count on to a generation, unless it is beyond that.
+func InHistory(count uint64, generation uint32) uint64 {
+	return max(count, uint64(generation)*historySpan+RecordsIn(count))
+}
+
+// IsCount is false for the numbers with which an ID stands for the start or the end of a millisecond.
+func IsCount(number uint64) bool { return 0 < number && number <= math.MaxInt64 }
 
 // A mark is the last change that a stream has had from a partition.
 type mark struct {
@@ -76,12 +95,35 @@ func (all Inboxes) Pack() (packed []byte) {
 // UnpackInboxes reads what Pack wrote.
 func UnpackInboxes(packed []byte) (all Inboxes) {
 	for r := wire.NewReader(packed); r.Len() > 0; {
-		in := Inbox{Key: string(r.Bytes()), Feed: r.Uint(), Generation: uint32(r.Uint()), LastTime: r.Uint(), Count: r.Uint(), Gaps: r.Uint()}
+		in := readInbox(&r)
 		in.marks = make([]mark, r.Count())
 		for i := range in.marks {
-			in.marks[i] = mark{Source{clustermap.PartitionID(r.Uint()), r.Uint()}, r.Uint()}
+			in.marks[i] = readMark(&r)
 		}
 		all = append(all, in)
 	}
 	return all
+}
+
+// OpenInboxes yields those whose feeds have not been deleted, without their marks.
+func OpenInboxes(packed []byte) iter.Seq[Inbox] {
+	return func(yield func(Inbox) bool) {
+		for r := wire.NewReader(packed); r.Len() > 0; {
+			in := readInbox(&r)
+			for range r.Count() {
+				readMark(&r)
+			}
+			if in.Feed != 0 && !yield(in) {
+				return
+			}
+		}
+	}
+}
+
+func readInbox(r *wire.Reader) Inbox {
+	return Inbox{Key: string(r.Bytes()), Feed: r.Uint(), Generation: uint32(r.Uint()), LastTime: r.Uint(), Count: r.Uint(), Gaps: r.Uint()}
+}
+
+func readMark(r *wire.Reader) mark {
+	return mark{Source{clustermap.PartitionID(r.Uint()), r.Uint()}, r.Uint()}
 }

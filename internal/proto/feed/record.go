@@ -101,6 +101,18 @@ func (r *Record) Append(dst []byte) []byte {
 	return dst
 }
 
+// Size is about the most that the record takes, packed, and is known before that has been made.
+func (r *Record) Size() int {
+	const numberBytes, lengthBytes = 32, 2
+	size, args := numberBytes+len(r.ID)+len(r.Key), 0
+	for _, arg := range r.Args {
+		if args += lengthBytes + len(arg); args > MaxFieldBytes {
+			break
+		}
+	}
+	return size + min(args, MaxFieldBytes) + min(len(r.Reply), MaxFieldBytes)
+}
+
 // Peek returns the op and the key of a packed record.
 func Peek(packed []byte) (Op, []byte) {
 	in := wire.NewReader(packed[1:])
