@@ -119,15 +119,26 @@ func (a *attempt) noteHotBoard(s *share, vote twophase.Answer) bool {
 	return true
 }
 
+// bestPivot returns the share that should be the pivot, which is the one with the hottest board.
+// Of two hot boards one must be held by an open share, so a hot pivot yields only to one at which the block could open.
+func (a *attempt) bestPivot() *share {
+	a.Boards.mark(a)
+	best := a.pivot()
+	isHot := best.heat >= leastHot || best.heat == unknownHeat && a.hasHotPivot
+	for _, s := range a.shares[1:] {
+		isHotter := cmp.Or(cmp.Compare(s.heat, best.heat), cmp.Compare(best.slot, s.slot)) > 0
+		if s.heat >= leastHot && isHotter && (!isHot || a.canOpenAt(s.key)) {
+			best = s
+		}
+	}
+	return best
+}
+
 // keepsPivot precedes the first votes of an attempt that can open. If it returns false, the attempt has begun to look for another pivot.
 func (a *attempt) keepsPivot() bool {
-	a.Boards.mark(a)
-	pivot := a.pivot()
-	hottest := slices.MaxFunc(a.shares, func(s, other *share) int {
-		return cmp.Or(cmp.Compare(s.heat, other.heat), cmp.Compare(other.slot, s.slot))
-	})
+	pivot, hottest := a.pivot(), a.bestPivot()
 	switch {
-	case hottest.heat < leastHot:
+	case hottest.heat < leastHot, hottest != pivot && a.referralsStored >= mostReferrals:
 		return true
 	case hottest == pivot:
 		a.hasHotPivot, a.sparesPivot, pivot.isDeferred = true, true, true

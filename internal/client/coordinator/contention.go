@@ -126,7 +126,7 @@ func (a *attempt) meetHotBoard(s *share, refusal []byte) {
 	switch {
 	case a.locksInAnyOrder(s.slot), s.isLockedInAnyOrder() && (a.hasHotPivot || a.convoy != nil):
 		a.noteRefusal(errorReply(errLocksHotBoard))
-	case a.hasHotPivot:
+	case a.hasHotPivot && (a.canOpen() || !a.canOpenAt(s.key)):
 		a.noteRefusal(refusal)
 	default:
 		a.movePivot(s)

@@ -133,7 +133,7 @@ func (a *attempt) takeWord(m *Message, word twophase.Answer, d Delivery) {
 	}
 	a.unlock(word.Outcome == twophase.Committed)
 	switch message := resp.ErrorMessage(word.Reply); {
-	case hasReceipt && !a.isProgram && a.writes:
+	case hasReceipt && a.mayHaveOpened():
 		a.collectEarlier(receipt)
 	case hasUnseenCopy && strings.HasPrefix(message, "IDEXPIRED"): // the reply has been forgotten too
 		a.effect = undecided

@@ -33,16 +33,19 @@ type collection struct {
 }
 
 // canOpen reports whether all the transaction's shares but the pivot's may be open.
-func (t *Transaction) canOpen() bool {
-	if t.isProgram || t.convoy != nil || t.votes || t.mistimed > 0 || !twophase.PadsLittle(t.Commands, clustermap.SlotOf(t.pivotKey)) {
+func (t *Transaction) canOpen() bool { return t.canOpenAt(t.pivotKey) }
+
+// canOpenAt is canOpen for any pivot.
+func (t *Transaction) canOpenAt(pivotKey []byte) bool {
+	if t.isProgram || t.convoy != nil || t.votes || t.mistimed > 0 || !twophase.PadsLittle(t.Commands, clustermap.SlotOf(pivotKey)) {
 		return false
 	}
 	for i := range t.Commands {
-		if cmd := &t.Commands[i]; cmd.HasKey && !twophase.MayOpen(cmd) && !command.SameSlot(cmd.Key, t.pivotKey) {
+		if cmd := &t.Commands[i]; cmd.HasKey && !twophase.MayOpen(cmd) && !command.SameSlot(cmd.Key, pivotKey) {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(t.Watches, func(watch command.Watch) bool { return !command.SameSlot(watch.Key, t.pivotKey) })
+	return !slices.ContainsFunc(t.Watches, func(watch command.Watch) bool { return !command.SameSlot(watch.Key, pivotKey) })
 }
 
 // pivotsOnBoard reports whether the pivot's share updates or reads scores.
@@ -103,11 +106,22 @@ func (a *attempt) collect(order twophase.Order, receipt twophase.Receipt) {
 	}
 }
 
+// mayHaveOpened reports whether an earlier attempt can have left a receipt. Otherwise the reply only looks like one, as a script's may.
+func (t *Transaction) mayHaveOpened() bool {
+	return t.writes && !t.Bare && !slices.ContainsFunc(t.Commands, func(cmd command.Command) bool { return cmd.DeclaresKey() && cmd.SpansSlots() })
+}
+
 // collectEarlier follows a receipt that an earlier attempt has left. Its shares are finished by their own coordinator, or by the sweeps.
 func (a *attempt) collectEarlier(receipt twophase.Receipt) {
 	earlier := a.newAttempt()
 	earlier.name, earlier.identity, a.current = bytes.Clone(receipt.Attempt), a.identity, earlier
-	earlier.deal()
+	for i := range a.Commands {
+		s, cmd := earlier.pivot(), &a.Commands[i]
+		if cmd.DeclaresKey() { // no open share has a script, wherever its undeclared keys lie by now
+			s = earlier.shareOf(cmd.Key)
+		}
+		earlier.replies = append(earlier.replies, reply{call: earlier.queueIn(s, cmd)})
+	}
 	earlier.collect(twophase.Order{}, receipt)
 }
 

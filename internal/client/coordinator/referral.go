@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,26 +24,35 @@ import (
 // referralFormat starts with UNKNOWN, which is the truth for whoever can't follow it.
 const referralFormat = "UNKNOWN this block is decided under the request ID %s and the key %q"
 
-// anyCommands is the fingerprint of a referral. If a watch or a refusal then stops its block, the caller may keep its ID for other commands.
-const anyCommands = 1
+// mostReferrals bounds those that one transaction adds to its ID's chain, which every retry must walk. That allows for one back from
+// the pivot of other commands, one to a hot board, and one to a hotter board of which the client then hears.
+const mostReferrals = 3
+
+const errKeepsMoving = command.ErrLocksHotBoard + "put a command on its busiest board first"
 
 // referrals is what a transaction knows of them.
 type referrals struct {
+	// proposedID is that of the latest referral which it has asked to store.
+	proposedID      []byte
+	referralsStored int
 	// referredID is the ID whose referrals have given it its pivot and its givenID.
 	referredID []byte
 	// isAstray says that it has no key in that slot.
 	isAstray bool
-	// reuse is the pivot's IDREUSED, while that may only be because one of two attempts had anyCommands. reuser is the refused one's fingerprint.
+	// reuse is the pivot's IDREUSED, while that may only be because one of two attempts had twophase.AnyCommands. reuser is the refused one's fingerprint.
 	reuse  []byte
 	reuser uint64
 }
 
 // referTo follows a vote against locking the share, or leads a block back to its first slot.
 func (a *attempt) referTo(s *share) {
-	id := requestid.Successor(a.identity.ID, a.host.NewID(s.slot))
-	clear(a.identity.KeySet[:])
-	a.identity.Fingerprint = anyCommands
-	a.store(command.Error(fmt.Sprintf(referralFormat, id, s.key)))
+	if a.referralsStored >= mostReferrals {
+		a.refuse(errorReply(errKeepsMoving))
+		return
+	}
+	a.proposedID = requestid.Successor(a.identity.ID, a.host.NewID(s.slot))
+	a.identity = a.identity.OfAnyCommands()
+	a.store(command.Error(fmt.Sprintf(referralFormat, a.proposedID, s.key)))
 }
 
 // store ends an attempt that has changed nothing, and has the pivot remember a reply unless its request ID has one.
@@ -75,11 +85,15 @@ func (a *attempt) followReferral(message string) bool {
 	if _, err := requestid.Parse(id); err != nil {
 		return false
 	}
-	firstID, slot := a.referredID, clustermap.SlotOf(key)
-	if firstID == nil {
-		firstID = a.identity.ID
+	if a.referredID == nil {
+		a.referredID = a.identity.ID
 	}
-	a.referrals, a.givenID, a.pivotKey = referrals{referredID: firstID, isAstray: !a.hasKeyIn(slot)}, id, key
+	if bytes.Equal(id, a.proposedID) {
+		a.referralsStored++
+	}
+	slot := clustermap.SlotOf(key)
+	a.givenID, a.pivotKey = requestid.KeptAsLong(id, a.referredID), key
+	a.isAstray, a.reuse = !a.mayUse(slot), nil
 	a.hasHotPivot = slot != clustermap.SlotOf(a.firstKey)
 	a.retrySparingPivot()
 	return true
@@ -87,14 +101,18 @@ func (a *attempt) followReferral(message string) bool {
 
 // checkReuse is all of an attempt that follows an IDREUSED. It looks the ID up with the other fingerprint.
 func (a *attempt) checkReuse() {
-	if a.phase, a.refusal = asking, a.reuse; a.reuser != anyCommands {
-		a.identity.Fingerprint = anyCommands
+	if a.phase, a.refusal = asking, a.reuse; a.reuser != twophase.AnyCommands {
+		a.identity = a.identity.OfAnyCommands()
 	}
 	a.giveUp()
 }
 
-func (t *Transaction) hasKeyIn(slot clustermap.Slot) bool {
+// mayUse reports whether the block has a key in a slot, or a script across slots, which may use any.
+func (t *Transaction) mayUse(slot clustermap.Slot) bool {
 	for i := range t.Commands {
+		if cmd := &t.Commands[i]; cmd.Spec.Is(command.RunsScript) && cmd.SpansSlots() {
+			return true
+		}
 		for key := range t.Commands[i].Keys() {
 			if clustermap.SlotOf(key) == slot {
 				return true

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -20,7 +22,10 @@ type boardSlots struct {
 	queueHost
 	// referrals has the Decides that have stored one, and commits the others.
 	referrals, commits []twophase.Step
-	watchesFail        bool
+	// opens lets an open share hold a board.
+	watchesFail, opens bool
+	id                 string
+	boards             Boards
 }
 
 func (h *boardSlots) NewID(clustermap.Slot) []byte {
@@ -29,8 +34,10 @@ func (h *boardSlots) NewID(clustermap.Slot) []byte {
 
 func (h *boardSlots) run(t *testing.T, block string, watched ...string) []byte {
 	t.Helper()
-	var request Request
-	for line := range strings.SplitSeq("ONCE 1799145600000-a "+block, ";") {
+	request := Request{Boards: &h.boards, Interpreter: func(_ *command.Command, _ uint64, call func(*command.Command) []byte) ([]byte, error) {
+		return call(parse(bytes.Fields([]byte("ZINCRBY board 1 m")))), nil
+	}}
+	for line := range strings.SplitSeq("ONCE "+cmp.Or(h.id, "1799145600000-a")+" "+block, ";") {
 		request.Commands = append(request.Commands, *parse(bytes.Fields([]byte(line))))
 	}
 	for _, key := range watched {
@@ -38,6 +45,9 @@ func (h *boardSlots) run(t *testing.T, block string, watched ...string) []byte {
 	}
 	New(h, request).Start()
 	for ; len(h.sent) > 0; h.sent = h.sent[1:] {
+		if len(h.referrals) > mostReferrals {
+			t.Fatalf("%s is referred for ever", block)
+		}
 		switch m := h.sent[0]; m.Kind {
 		case twophase.Prepare:
 			vote := twophase.Answer{Outcome: twophase.Agreed, Reply: resp.AppendArray(nil, len(m.share.calls))}
@@ -45,10 +55,13 @@ func (h *boardSlots) run(t *testing.T, block string, watched ...string) []byte {
 			if m.Slot == clustermap.SlotOf([]byte("board")) || m.Slot == clustermap.SlotOf([]byte("rival")) {
 				vote = twophase.Answer{Outcome: twophase.Hot, Reply: resp.AppendError(nil, hotRefusal)}
 			}
+			if h.opens && m.share.attempt.isOpen && (vote.Outcome == twophase.Agreed || m.share.heat >= leastHot) {
+				vote.Outcome, vote.Reply = twophase.Opened, nil
+			}
 			if h.watchesFail && len(h.referrals) > 0 && len(m.share.watches) > 0 {
 				vote = twophase.Answer{Outcome: twophase.Refused, Reply: resp.AppendNullArray(nil)}
 			}
-			m.share.attempt.takeVote(m.share, vote, Delivery{})
+			m.Receive(Delivery{Answer: vote.AppendTrailer(vote.Reply)})
 		case twophase.Decide, twophase.GiveUp:
 			m.share.attempt.takeWord(m, h.decide(t, m), Delivery{})
 		default:
@@ -66,7 +79,7 @@ func (h *boardSlots) decide(t *testing.T, m *Message) twophase.Answer {
 	_, step := checker.Checked()
 	for _, known := range slices.Concat(h.referrals, h.commits) {
 		switch {
-		case !bytes.Equal(step.Key, known.Key) || !bytes.Equal(step.ID, known.ID):
+		case !bytes.Equal(step.Key, known.Key) || !bytes.Equal(canonical(step.ID), canonical(known.ID)):
 		case step.Fingerprint != known.Fingerprint:
 			return twophase.Answer{Outcome: twophase.Aborted, Reply: resp.AppendError(nil, "IDREUSED")}
 		case len(known.Refusal) > 0:
@@ -84,6 +97,11 @@ func (h *boardSlots) decide(t *testing.T, m *Message) twophase.Answer {
 	}
 	h.commits = append(h.commits, *step)
 	return twophase.Answer{Outcome: twophase.Committed, Reply: resp.AppendArray(nil, 0)}
+}
+
+func canonical(text []byte) []byte {
+	id, _ := requestid.Parse(text)
+	return id.AppendCanonical(nil)
 }
 
 func TestAReferredBlockCommitsAtItsOnlyHotBoard(t *testing.T) {
@@ -157,5 +175,48 @@ func TestNoOtherCommandsFollowAnUnwatchedReferredBlockThatRan(t *testing.T) {
 		if reply := h.run(t, other); resp.ErrorMessage(reply) != "IDREUSED" || len(h.commits) != 1 {
 			t.Errorf("%s got %q, after the commits %+v", other, reply, h.commits)
 		}
+	}
+}
+
+// At the larger board the trim could not be in an open share. The block went back there from the smaller one all the same, for ever.
+func TestABlockStaysAtTheOnlyHotBoardWhereItCanOpen(t *testing.T) {
+	for _, block := range []string{"ZINCRBY board 1 m; STRICT ZINCRBY rival 1 m", "STRICT ZINCRBY rival 1 m; ZINCRBY board 1 m", "INCR wins; ZINCRBY board 1 m; STRICT ZINCRBY rival 1 m"} {
+		h := boardSlots{opens: true}
+		h.boards.note([]byte("board"), heatOf(1<<20), h.Now())
+		if reply := h.run(t, block); len(h.commits) != 1 || string(h.commits[0].Key) != "rival" {
+			t.Errorf("%s: got %q after %d referrals", block, reply, len(h.referrals))
+		}
+	}
+}
+
+func TestAScriptAcrossSlotsStaysAtABoardThatItDoesNotDeclare(t *testing.T) {
+	var h boardSlots
+	if reply := h.run(t, "EVAL script 2 alice bo"); len(h.referrals) != 1 || len(h.commits) != 1 || string(h.commits[0].Key) != "board" {
+		t.Errorf("got %q after %d referrals", reply, len(h.referrals))
+	}
+}
+
+func TestASuccessorIsKeptForAsLongAsItsAttemptAsks(t *testing.T) {
+	const block = "INCR wins; ZINCRBY board 1 m"
+	h := boardSlots{watchesFail: true, id: "keep-6-receipt"}
+	h.run(t, block, "wins")
+	h.watchesFail, h.id = false, "keep-3600-receipt"
+	if h.run(t, block); len(h.referrals) != 1 || len(h.commits) != 1 || !bytes.HasPrefix(h.commits[0].ID, []byte("keep-3600-")) {
+		t.Errorf("the referrals are %+v, and the commits %+v", h.referrals, h.commits)
+	}
+}
+
+// The replies of open shares are kept under the attempt's name.
+func TestAnAttemptIsDatedNoEarlierThanItsRequestID(t *testing.T) {
+	h := boardSlots{id: "1799145655000-ahead"}
+	if h.run(t, "INCR wins; INCR losses"); !bytes.HasPrefix(h.commits[0].Attempt, []byte("1799145655000-~0~")) {
+		t.Errorf("the attempt is named %s", h.commits[0].Attempt)
+	}
+}
+
+func TestAnUndeclaredKeyScopesNoID(t *testing.T) {
+	var h boardSlots
+	if reply := h.run(t, "PUBLISH sales 1; EVAL script AT rate; INCR wins"); resp.ErrorMessage(reply) != string(command.ErrUndeclaredScope) || len(h.commits) > 0 {
+		t.Errorf("got %q after the commits %+v", reply, h.commits)
 	}
 }

@@ -111,12 +111,16 @@ func (t *Transaction) newAttempt() *attempt {
 		if text == nil {
 			text = t.host.NewID(pivot)
 		}
-		id, _ := requestid.Parse(text) // the command's parser has checked it
+		id, _ := requestid.Parse(text)                // the command's parser has checked it
+		a.name = requestid.DatedNoEarlier(a.name, id) // open shares keep their replies under it (G5)
 		if t.referredID != nil {
 			id, _ = requestid.Parse(t.referredID) // for the KeySet
 		}
 		a.identity = twophase.Identify(id, t.Commands)
 		a.identity.ID, a.identity.Key = text, t.pivotKey
+		if t.User != "" && a.identity.Owner == requestid.Anybody {
+			a.identity.Owner = requestid.Anybody.Of(t.User).Checked()
+		}
 	}
 	a.shareOf(t.pivotKey).isDeferred = !t.choosesToLockPivot()
 	return a
@@ -125,6 +129,10 @@ func (t *Transaction) newAttempt() *attempt {
 func (a *attempt) begin() {
 	if a.reuse != nil {
 		a.checkReuse()
+		return
+	}
+	if a.givenID != nil && a.referredID == nil && command.HasUndeclaredScope(a.Commands) {
+		a.refuse(errorReply(command.ErrUndeclaredScope))
 		return
 	}
 	if a.isAstray {

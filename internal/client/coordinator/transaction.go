@@ -19,6 +19,8 @@ type Request struct {
 	Bare bool
 	// HidesOwnID says that nobody will retry under Result.ID. A block without a request ID then needs no referral to change its pivot.
 	HidesOwnID bool
+	// User names a restricted user for whom a gateway has checked the commands. That user's own client may then retry the block.
+	User string
 	// PopsAgain says that the one command is a blocking pop with time left. If it finds nothing, the block ends as if a watch had failed.
 	PopsAgain bool
 	// Referral, if set, is stored under the request ID and becomes the reply, if a limit keeps the block from running.

@@ -53,6 +53,12 @@ func (c Caller) InPipeline(onReady func()) Caller {
 	return c
 }
 
+// ForUser is for a gateway. It sets [coordinator.Request.User] for its block across slots.
+func (c Caller) ForUser(name string) Caller {
+	c.user = name
+	return c
+}
+
 // TakeTurn is [coordinator.Transaction.TakeTurn]. What the stream is given afterwards follows the block's Decide.
 func (t *Transaction) TakeTurn(isClear, isAwaited bool) (turn coordinator.Turn) {
 	t.handleNow(func() { turn = t.machine.TakeTurn(isClear, isAwaited) })
@@ -82,7 +88,7 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 	}
 	t.takes, t.isAwaited = taking.Takes, taking.Takes && (!t.isPlain || c.pop.isPatient())
 	t.machine = coordinator.New((*host)(t), coordinator.Request{
-		Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.mode == forwarded,
+		Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.mode == forwarded, User: c.user,
 		Crossings: &c.client.identity.crossings, Boards: &c.client.identity.boards,
 		Lines: &c.client.lines, Interpreter: scripts, PopsAgain: c.popsAgain, Referral: c.referral, OnReady: c.onReady,
 	})

@@ -29,6 +29,7 @@ func (b *blockingPop) followReferral(ctx context.Context, refusal error) (Reply,
 	if _, err := fmt.Sscanf(refusal.Error(), referralFormat, &number, &partID, &nextID); err != nil || number >= uint(len(sources)) {
 		return nil, b.namingCallersID(refusal)
 	}
+	partID, nextID = requestid.KeptAsLong(partID, b.id), requestid.KeptAsLong(nextID, b.id)
 	reply, err := b.client.atOnce().Do(ctx, "ONCE", partID, sources[number].args)
 	if err == nil && reply.IsNull() {
 		b.id = nextID

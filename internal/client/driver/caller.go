@@ -40,6 +40,7 @@ type Caller struct {
 	waiting   context.Context // see WaitingWhile
 	popsAgain bool            // see coordinator.Request
 	referral  command.Error   // likewise
+	user      string          // likewise
 	onReady   func()          // likewise
 	watches   []Command       // an IFUNCHANGED for each watched key
 }

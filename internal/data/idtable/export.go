@@ -42,7 +42,9 @@ func Export(side Reader, visit func(Record) error) (forgotten []Span, err error)
 }
 
 func (e entry) record(time int64) Record {
-	return Record{Request{Time: time, Digest: e.digest, Fingerprint: e.fingerprint, Slot: e.slot &^ privateBit, Private: e.slot&privateBit != 0}, e.reply}
+	return Record{Request{
+		Time: time, Digest: e.digest, Fingerprint: e.fingerprint, Owner: e.owner, Slot: e.slot &^ privateBit, Private: e.slot&privateBit != 0,
+	}, e.reply}
 }
 
 // Import adds an exported record, unless the table has it already or has forgotten its date.
@@ -91,7 +93,7 @@ func AppendRecord(dst []byte, r Record) []byte {
 	} else {
 		dst = binary.BigEndian.AppendUint64(append(dst, formatVersion), uint64(r.Time))
 	}
-	return appendEntry(dst, entry{digest: r.Digest, fingerprint: r.Fingerprint, slot: r.Slot, reply: r.Reply})
+	return appendEntry(dst, entry{digest: r.Digest, fingerprint: r.Fingerprint, slot: r.Slot, owner: r.Owner, reply: r.Reply})
 }
 
 // DecodeRecord reads the record at the start of data, which its reply then aliases.

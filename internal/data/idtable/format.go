@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"lanternfall.example/tallow/internal/base/wire"
+	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
 // A partition's side key space, version 1. Integers are big-endian. kept.go has two more kinds of key.
@@ -14,8 +15,8 @@ import (
 //	| 's' | ^slice 8 | 1 | digest 16 |           -> the reply, when it is too long for a page
 //	| 's' | ^slice 8 | 1 | digest 16 | part 1 |  -> more of it, if the record before has PartBytes
 //
-//	entry: | digest 16 | fingerprint 8 | slot 2 | uvarint n | reply, n-1 bytes; apart if n = 0 |
-//	slot: its top bit is set if the request is Private
+//	entry: | digest 16 | fingerprint 8 | slot 2 | uvarint owner | uvarint n | reply, n-1 bytes; apart if n = 0 |
+//	slot: its top bit is set if the request is Private, and the next if an owner follows, as from clustermap.Level7
 //	extent: | end slice | era | gaps | forgotten |, as varints; release 0.1 has none
 //	gaps, forgotten: | count | first slice | end slice | ...
 //
@@ -38,6 +39,7 @@ const (
 	maxInlineReply = 512
 
 	privateBit = 1 << 15
+	ownerBit   = 1 << 14
 )
 
 // ErrCorrupt reports stored bytes that this version cannot read.
@@ -86,6 +88,7 @@ type entry struct {
 	digest      Digest
 	fingerprint uint64
 	slot        uint16
+	owner       requestid.Owner
 	reply       []byte
 	replyApart  bool // the reply has its own key
 }
@@ -93,7 +96,11 @@ type entry struct {
 func appendEntry(dst []byte, e entry) []byte {
 	dst = append(dst, e.digest[:]...)
 	dst = binary.BigEndian.AppendUint64(dst, e.fingerprint)
-	dst = binary.BigEndian.AppendUint16(dst, e.slot)
+	if e.owner == requestid.Unowned {
+		dst = binary.BigEndian.AppendUint16(dst, e.slot)
+	} else {
+		dst = binary.AppendUvarint(binary.BigEndian.AppendUint16(dst, e.slot|ownerBit), uint64(e.owner))
+	}
 	if e.replyApart {
 		return append(dst, 0)
 	}
@@ -105,17 +112,24 @@ func (e *entry) decode(data []byte) ([]byte, error) {
 	if len(data) <= entryHeaderBytes {
 		return nil, ErrCorrupt
 	}
-	marker, width := binary.Uvarint(data[entryHeaderBytes:])
+	slot, rest := binary.BigEndian.Uint16(data[digestBytes+8:]), data[entryHeaderBytes:]
+	if e.slot, e.owner = slot&^ownerBit, requestid.Unowned; slot&ownerBit != 0 {
+		owner, width := binary.Uvarint(rest)
+		if width <= 0 {
+			return nil, ErrCorrupt
+		}
+		e.owner, rest = requestid.Owner(owner), rest[width:]
+	}
+	marker, width := binary.Uvarint(rest)
 	if width <= 0 {
 		return nil, ErrCorrupt
 	}
-	rest, length := data[entryHeaderBytes+width:], max(marker, 1)-1
+	rest, length := rest[width:], max(marker, 1)-1
 	if length > uint64(len(rest)) {
 		return nil, ErrCorrupt
 	}
 	e.digest = Digest(data)
 	e.fingerprint = binary.BigEndian.Uint64(data[digestBytes:])
-	e.slot = binary.BigEndian.Uint16(data[digestBytes+8:])
 	e.reply, e.replyApart = rest[:length], marker == 0
 	return rest[length:], nil
 }

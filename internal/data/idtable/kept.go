@@ -15,7 +15,10 @@ import (
 // Each has a record of its own on disk, in a bucket that is named by a time at which all its records have expired.
 // A look-up seeks once in each bucket, and a bucket is deleted as one range. Memory holds only the buckets' names.
 //
-//	| 'l' |                        -> | version 1 | dropped | count | bucket ... |, as varints
+// Nothing refuses a kept ID that has been forgotten too soon, so they age as keys do, and not by a step of the clocks.
+// Buckets and stored records therefore have times on a line of their own, which is ahead of Unix time by a shift.
+//
+//	| 'l' |                        -> | version 1 | dropped | count | bucket ... | shift, unless it is zero |, as varints
 //	| 'k' | bucket 8 | digest 16 | -> a record, as AppendRecord encodes it
 const (
 	keptSpace     = 'k'
@@ -26,8 +29,12 @@ const (
 
 var bucketsKey = []byte{bucketsSpace}
 
-// A bucket is a time in Unix milliseconds.
+// A bucket is a time in milliseconds, under the count of the calls to ForgetKept before it was made.
 type bucket int64
+
+const bucketTimes bucket = 1<<48 - 1
+
+func (b bucket) time() int64 { return int64(b & bucketTimes) }
 
 // bucketOf rounds a request's expiry up, by less than its Keep unless that is very short.
 // So all the IDs with one Keep lie in three buckets at most, and one that has expired takes space for no longer than that again.
@@ -53,6 +60,7 @@ type kept struct {
 	// goes back, since the Reader of one replica may still see its records when that of another does not.
 	dropped, flushedDropped bucket
 	bucketsChanged          bool
+	shift                   int64
 
 	// fresh has the records since the last flush, and flushing those of each batch that the Reader can't see yet, oldest first.
 	fresh      map[keptKey][]byte
@@ -71,6 +79,9 @@ func readKept(side Reader) (k kept, err error) {
 	for range in.Count() {
 		k.buckets = append(k.buckets, bucket(in.Uint()))
 	}
+	if in.Len() > 0 {
+		k.shift = int64(in.Uint())
+	}
 	if k.flushedDropped = k.dropped; in.Err() != nil || version != formatVersion {
 		return kept{}, ErrCorrupt
 	}
@@ -79,32 +90,81 @@ func readKept(side Reader) (k kept, err error) {
 
 // advance drops the buckets whose records have all expired.
 func (k *kept) advance(now int64) {
-	for len(k.buckets) > 0 && int64(k.buckets[0]) <= now {
+	for len(k.buckets) > 0 && k.buckets[0].time() <= now+k.shift {
 		k.dropped, k.buckets, k.bucketsChanged = k.buckets[0], k.buckets[1:], true
 	}
+}
+
+// due returns the Unix time at which the first bucket can be dropped, if there is one.
+func (k *kept) due() (unixMilliseconds int64, ok bool) {
+	if len(k.buckets) == 0 {
+		return 0, false
+	}
+	return k.buckets[0].time() - k.shift, true
+}
+
+// SkipTime says that the time has stepped by some milliseconds, either way, and that kept IDs are not to age by that.
+func (t *Table) SkipTime(step int64) {
+	if step != 0 {
+		t.kept.shift, t.kept.bucketsChanged = t.kept.shift-step, true
+	}
+}
+
+// ForgetKept forgets all kept IDs, and frees their space at the next Flush.
+func (t *Table) ForgetKept() {
+	if k := &t.kept; len(k.buckets) > 0 {
+		k.dropped, k.buckets, k.bucketsChanged = (k.dropped|bucketTimes)+1, nil, true
+	}
+}
+
+// Prolong has the record of a kept ID last at least as long as if it were made now, at r.Time.
+func (t *Table) Prolong(r Request) error {
+	last, found, err := t.kept.longest(t.side, r.Digest)
+	if found && last.expiry() < r.expiry() {
+		last.Time, last.Keep = r.Time, r.Keep
+		t.kept.record(last)
+	}
+	return err
 }
 
 // lookUp returns New, Stored or Reused. An ID that has expired is New.
 func (k *kept) lookUp(side Reader, r Request, now int64) (Outcome, *Reply, error) {
 	for _, b := range k.buckets {
-		value, err := k.find(side, b.key(r.Digest))
-		if err != nil {
-			return New, nil, err
-		}
-		if value == nil {
-			continue
-		}
-		switch first, _, err := DecodeRecord(value); {
+		switch first, found, err := k.read(side, b.key(r.Digest)); {
 		case err != nil:
 			return New, nil, err
-		case first.expiry() <= now:
-		case first.Fingerprint != r.Fingerprint:
+		case !found, first.expiry() <= now:
+		case !r.repeats(first.Fingerprint, first.Owner):
 			return Reused, nil, nil
 		default:
 			return Stored, &Reply{bytes: first.Reply}, nil
 		}
 	}
 	return New, nil, nil
+}
+
+// longest returns that of a digest's records which expires last.
+func (k *kept) longest(side Reader, digest Digest) (last Record, found bool, _ error) {
+	for _, b := range k.buckets {
+		switch r, exists, err := k.read(side, b.key(digest)); {
+		case err != nil:
+			return Record{}, false, err
+		case exists && r.expiry() > last.expiry():
+			last, found = r, true
+		}
+	}
+	return last, found, nil
+}
+
+// read returns a record with its time in Unix milliseconds.
+func (k *kept) read(side Reader, key keptKey) (r Record, found bool, err error) {
+	value, err := k.find(side, key)
+	if err != nil || value == nil {
+		return r, false, err
+	}
+	r, _, err = DecodeRecord(value)
+	r.Time -= k.shift
+	return r, err == nil, err
 }
 
 // find returns the latest value of a key, or nil.
@@ -133,7 +193,8 @@ func (k *kept) spans(digest Digest) iter.Seq2[[]byte, []byte] {
 }
 
 func (k *kept) record(r Record) {
-	b := max(bucketOf(r.Request), k.dropped+1)
+	r.Time = max(r.Time+k.shift, 0)
+	b := max(k.dropped&^bucketTimes|min(bucketOf(r.Request), bucketTimes-1), k.dropped+1)
 	if at, found := slices.BinarySearch(k.buckets, b); !found {
 		k.buckets, k.bucketsChanged = slices.Insert(k.buckets, at, b), true
 	}
@@ -158,6 +219,9 @@ func (k *kept) flush(w Writer) {
 		for _, b := range k.buckets {
 			list = wire.AppendUint(list, uint64(b))
 		}
+		if k.shift != 0 {
+			list = wire.AppendUint(list, uint64(k.shift))
+		}
 		w.Put(bucketsKey, list)
 	}
 	if k.dropped > k.flushedDropped {
@@ -171,10 +235,15 @@ func (k *kept) flush(w Writer) {
 func (k *kept) committed() { k.flushing = slices.Delete(k.flushing, 0, 1) }
 
 // exportKept visits the stored records, with those that have expired but still lie in a bucket.
-func exportKept(side Reader, visit func(Record) error) (err error) {
+func exportKept(side Reader, visit func(Record) error) error {
+	k, err := readKept(side)
+	if err != nil {
+		return err
+	}
 	scanErr := side.Scan([]byte{keptSpace}, []byte{keptSpace + 1}, func(_, value []byte) bool {
 		var r Record
 		if r, _, err = DecodeRecord(value); err == nil {
+			r.Time = max(r.Time-k.shift, 0)
 			err = visit(r)
 		}
 		return err == nil

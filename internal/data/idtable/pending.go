@@ -39,7 +39,7 @@ func (p *pending) addReply(r Request, reply []byte, parts *[][]byte) {
 // add stores a record, without a long reply, and says which page took it.
 func (p *pending) add(r *Request, reply []byte, apart bool) locator {
 	s := sliceOf(r.Time)
-	e := entry{digest: r.Digest, fingerprint: r.Fingerprint, slot: r.Slot, reply: reply, replyApart: apart}
+	e := entry{digest: r.Digest, fingerprint: r.Fingerprint, slot: r.Slot, owner: r.Owner, reply: reply, replyApart: apart}
 	if r.Private {
 		e.slot |= privateBit
 	}

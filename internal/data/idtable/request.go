@@ -15,7 +15,10 @@ type Request struct {
 	Keep        int64 // the seconds for which a kept ID is remembered, and zero for a dated one
 	Digest      Digest
 	Fingerprint uint64 // of the command, to tell a retry from a reuse
-	Slot        uint16 // the key's, so that a restore can find the record's new partition
+	// Former, unless it is zero, is another fingerprint that the request has in a record without an owner. It is not stored.
+	Former uint64
+	Owner  requestid.Owner
+	Slot   uint16 // the key's, so that a restore can find the record's new partition
 	// Private says that the reply may hold stored data, and that only a running client knows the ID. Backups leave it out.
 	Private bool
 	Era     int64 // that the ID names, if any; it is not stored
@@ -23,26 +26,29 @@ type Request struct {
 
 // NewRequest describes a write. The command must be encoded the same way on every retry.
 func NewRequest(id requestid.ID, key []byte, slot uint16, command []byte) (r Request) {
-	r.Set(&id, new(DigestOf(id, key)), slot, command)
+	r.Set(&id, new(DigestOf(id, key)), slot)
+	r.Fingerprint = xxh3.Hash(command)
 	return r
 }
 
-// Set is NewRequest in place, for a caller that has the DigestOf the ID and the key.
-func (r *Request) Set(id *requestid.ID, digest *Digest, slot uint16, command []byte) {
-	r.Era, _ = id.Era()
-	r.Time, r.Keep, r.Digest, r.Fingerprint, r.Slot, r.Private = id.Time, id.Keep, *digest, xxh3.Hash(command), slot, false
+// Set is NewRequest in place and without a fingerprint, for a caller that has the DigestOf the ID and the key.
+func (r *Request) Set(id *requestid.ID, digest *Digest, slot uint16) {
+	era, _ := id.Era()
+	*r = Request{Time: id.Time, Keep: id.Keep, Digest: *digest, Slot: slot, Era: era}
+}
+
+// repeats reports whether a request is a retry of the one that has a record under its digest, and may get its reply.
+func (r *Request) repeats(fingerprint uint64, owner requestid.Owner) bool {
+	if fingerprint == r.Fingerprint {
+		return owner.Answers(r.Owner)
+	}
+	return owner == requestid.Unowned && r.Former != 0 && fingerprint == r.Former
 }
 
 // DigestOf names an ID within the scope of a key.
 func DigestOf(id requestid.ID, key []byte) Digest {
 	var buffer [2 * requestid.MaxLength]byte
 	return xxh3.Hash128(append(id.AppendCanonical(buffer[:0]), key...)).Bytes()
-}
-
-// WithinKeySet returns the same request in the scope of a set of keys, which are given sorted and distinct.
-func (r Request) WithinKeySet(id requestid.ID, keys [][]byte) Request {
-	r.Digest = id.WithinKeySet(keys)
-	return r
 }
 
 // refusalTag sets the digest of a refusal apart, since it is no ID's length.
@@ -68,7 +74,7 @@ type Outcome uint8
 const (
 	New     Outcome = iota // never seen: run the command, then Record its reply
 	Stored                 // a retry: answer with the stored reply
-	Reused                 // seen with another command
+	Reused                 // seen with another command, or as another user's
 	Expired                // too old to be remembered
 )
 

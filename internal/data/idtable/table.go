@@ -103,8 +103,8 @@ func (t *Table) TickDue(retention time.Duration) (unixMilliseconds int64, ok boo
 	step := discardStep(retention)
 	stepsToEnd := (t.end + step - 1) / step
 	due, ok := ((stepsToEnd+1)*step).start()+retention.Milliseconds(), t.end > t.horizon
-	if buckets := t.kept.buckets; len(buckets) > 0 && (!ok || int64(buckets[0]) < due) {
-		return int64(buckets[0]), true
+	if keptDue, hasKept := t.kept.due(); hasKept && (!ok || keptDue < due) {
+		return keptDue, true
 	}
 	return due, ok
 }
@@ -210,14 +210,14 @@ func (t *Table) read(r *Request, page locator) (Outcome, *Reply, error) {
 	var match *entry
 	err := t.scanEntries(s, page.prefix(), func(_ slice, _ Digest, e entry) bool {
 		if e.digest == r.Digest {
-			match = &entry{fingerprint: e.fingerprint, reply: bytes.Clone(e.reply), replyApart: e.replyApart}
+			match = &entry{fingerprint: e.fingerprint, owner: e.owner, reply: bytes.Clone(e.reply), replyApart: e.replyApart}
 		}
 		return match == nil
 	})
 	switch {
 	case err != nil || match == nil:
 		return New, nil, err
-	case match.fingerprint != r.Fingerprint:
+	case !r.repeats(match.fingerprint, match.owner):
 		return Reused, nil, nil
 	case !match.replyApart:
 		return Stored, &Reply{bytes: match.reply}, nil

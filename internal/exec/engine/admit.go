@@ -35,7 +35,7 @@ func (e *Engine) Admit(id clustermap.PartitionID, c *call.Call, now int64, reply
 			return admitted
 		}
 	}
-	if refusal := e.misdated(c, p, now); refusal != "" {
+	if refusal := cmp.Or(e.misdated(c, p, now), e.refusesUndeclared(c, p, now)); refusal != "" {
 		e.idWatches.end(c, p)
 		refuse(reply, refusal)
 		return false

@@ -78,12 +78,16 @@ func (e *Engine) applySettings(p *values.Partition, tx *values.Tx, c *call.Call,
 	if tx.SetSettings(settings); last.Level < sinceVersionLead {
 		tx.RaiseVersions(tx.Version()) // which notes their lead
 	}
+	setBack := tx.Terms().SetBack
 	switch {
 	case settings.ClockEpoch == last.ClockEpoch:
 	case last.ClockEpoch == 0:
 		tx.ResetClock(now, 0)
 	default:
 		tx.ResetClock(now, settings.ClockStepped-last.ClockStepped)
+	}
+	if settings.Level >= sinceKeptIDsAgeAsKeys {
+		tx.RequestIDs().SkipTime(setBack - tx.Terms().SetBack)
 	}
 	tx.RequestIDs().Follow(settings.IDHold.Time(now), e.retention)
 	return settings.Level.CheckSupported()

@@ -9,9 +9,6 @@ import (
 	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
-// maxIDLeadMilliseconds is how far an ID may be dated ahead of the clock.
-const maxIDLeadMilliseconds = 60_000
-
 // ageRequestIDs moves the partition's request IDs to the time of the entry being applied.
 func (e *Engine) ageRequestIDs(p *values.Partition, tx *values.Tx, now int64) {
 	if p.Settings().Level < sinceIDsFollowClock {
@@ -69,7 +66,7 @@ func (e *Engine) AdmitsID(id clustermap.PartitionID, requestID []byte, now int64
 }
 
 func (e *Engine) isTooFarAhead(date, now int64) bool {
-	return date > now+e.clockLead+maxIDLeadMilliseconds
+	return date > now+e.clockLead+requestid.MaxLeadMilliseconds
 }
 
 // outcomeOf returns what the entries applied so far make of a call's request ID. It is New if that is unknown.

@@ -58,6 +58,9 @@ func onlyStoresItsReply(c *call.Call) bool {
 	return !slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.Spec.Is(command.Write) })
 }
 
+// longestReferral leaves room for a long key.
+const longestReferral = 1024
+
 // needsGrowth reports whether a full disk refuses a call. A step of a block across slots counts as its whole block would within one slot.
 func needsGrowth(c *call.Call) bool {
 	switch s := c.Step; {
@@ -65,6 +68,8 @@ func needsGrowth(c *call.Call) bool {
 		return true
 	case s != nil && s.Kind == twophase.Prepare: // it stores no reply, and without a request ID it fills only scratch keys, for its vote
 		return c.RequestID != nil && keepsGrowth(c)
+	case s != nil && len(s.Refusal) <= longestReferral && twophase.IsReferral(s.Refusal): // its block may only delete, and is judged next
+		return c.MayGrow
 	case s != nil && len(s.Writers) > 0:
 		return keepsGrowth(c)
 	}

@@ -76,7 +76,7 @@ type task struct {
 // callBuffers holds what is derived from one call at a time.
 type callBuffers struct {
 	keys     [][]byte
-	requests [2]idtable.Request
+	requests [3]idtable.Request
 	members  [][]byte
 	runs     []values.Run
 }

@@ -6,6 +6,8 @@ import (
 
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // maxKeptReplyBytes bounds a reply that may be stored for a year, and is read on the core.
@@ -19,26 +21,66 @@ func isKept(c *call.Call) bool { return c.RequestID != nil && c.ID.Keep > 0 }
 
 // dateKept says when the kept ID of a call that has just run is forgotten. That is no sooner than for a dated ID,
 // since gateways, clients and adapters retry by themselves, and a retry under a forgotten ID would run.
-func (x *execution) dateKept(requests []idtable.Request) {
-	for i := range requests {
-		requests[i].Time = max(x.entry.Time, x.tx.Time())
-		requests[i].Keep = max(requests[i].Keep, int64(x.retention/time.Second))
+func (x *execution) dateKept(request *idtable.Request, reply []byte) {
+	request.Time = max(x.entry.Time, x.tx.Time())
+	request.Keep = max(request.Keep, int64(x.retention/time.Second))
+	if twophase.IsReferral(reply) && x.scope.Level() >= sinceReferralsLast {
+		request.Keep += referralMarginSeconds
 	}
 }
 
-// refusesLongKeptReply takes back a call that has just run, if its reply is too long to keep. That of a pivot includes the other slots'.
-func (x *execution) refusesLongKeptReply(c *call.Call) (refused bool) {
-	if !isKept(c) {
-		return false
+// referralMarginSeconds is how much longer than its KEEP a referral lasts. Its block may run up to a timeout after it has passed there.
+const referralMarginSeconds = 3600
+
+// prolongReferral follows each step that finds a stored reply. If that is the referral of a kept ID, it ends the call's pauses, and
+// has the referral outlast the outcome that this attempt may go on to have. Without it a retry would not find that, and could run again.
+func (x *execution) prolongReferral(request idtable.Request, stored *idtable.Reply) error {
+	if request.Keep == 0 || x.scope.Level() < sinceReferralsLast {
+		return nil
 	}
+	reply, _ := stored.Bytes() // a kept one is at hand
+	if !twophase.IsReferral(reply) {
+		return nil
+	}
+	x.dateKept(&request, reply)
+	x.tx.PrepareEnd(len(reply))
+	x.remembered = true
+	return x.partition.RequestIDs().Prolong(request)
+}
+
+// refusesLongKeptReply takes back a call that has just run, if its reply is too long to keep.
+// A vote is never stored, and the pivot's own replies may be only the means to the block's.
+func (x *execution) refusesLongKeptReply(c *call.Call) (refused bool) {
 	size := len(x.out.Body)
-	if c.Step != nil {
-		for _, piece := range c.Step.Around {
+	switch s := c.Step; {
+	case !isKept(c):
+		return false
+	case s == nil, s.IsOpen:
+	case s.Kind == twophase.Prepare, x.scope.Level() >= sinceOnlyStoredRepliesCount:
+		return false
+	default:
+		for _, piece := range s.Around {
 			size += len(piece)
 		}
 	}
-	if refused = size > maxKeptReplyBytes; refused {
+	return x.refusesToKeep(size)
+}
+
+// refusesLongKeptDecision is refusesLongKeptReply for a Decide that follows votes, once its output is what it would store.
+func (x *execution) refusesLongKeptDecision() (refused bool) {
+	return isKept(x.call) && !x.call.Step.IsOpen && x.scope.Level() >= sinceOnlyStoredRepliesCount && x.refusesToKeep(len(x.out.Body))
+}
+
+func (x *execution) refusesToKeep(replyBytes int) (refused bool) {
+	if refused = replyBytes > maxKeptReplyBytes; refused {
 		x.refuse(errKeptReplyTooLong)
 	}
 	return refused
 }
+
+const (
+	sinceIDsHaveOwners          = clustermap.Level7
+	sinceKeptIDsAgeAsKeys       = clustermap.Level7
+	sinceReferralsLast          = clustermap.Level7
+	sinceOnlyStoredRepliesCount = clustermap.Level7
+)

@@ -1,11 +1,8 @@
 package engine
 
 import (
-	"slices"
-
-	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // Decoding a call, and describing it to the request-ID table, take time in proportion to its length and cannot pause.
@@ -15,16 +12,16 @@ import (
 func (e *Engine) decodeAside(c *call.Call, ready func()) {
 	decoded, loads := call.New(c.Payload), &call.Loads{Left: 1}
 	c.Loads = loads
-	var requests []idtable.Request
+	var identity *twophase.Identity
 	decode := func() {
-		if decoded.Decode() == nil && decoded.RequestID != nil {
-			requests = slices.Clone(new(callBuffers).requestsOf(decoded, clustermap.NewestLevel))
+		if decoded.Decode() == nil && decoded.RequestID != nil && decoded.Step == nil {
+			identity = new(new(callBuffers).identityOf(decoded))
 		}
 	}
 	e.store.LoadThen(decode, func() {
 		if c.Loads == loads {
 			c.Adopt(decoded)
-			c.Loads, c.Derived = nil, requests
+			c.Loads, c.Derived = nil, identity
 		}
 		ready()
 	})

@@ -9,7 +9,6 @@ import (
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -19,54 +18,6 @@ const (
 	errIDExpired command.Error = "IDEXPIRED this request ID is too old to be remembered; " +
 		"this attempt changed nothing, but an earlier one may have run, so do not resend it under a new ID"
 )
-
-// requestsOf describes a call that has a request ID to the ID table, in memory that the next call reuses.
-//
-// The first request is in the scope of the first key, and holds the reply. A block of several keys has a second,
-// in the scope of all of them, which keeps the same commands from running again in another order.
-func (b *callBuffers) requestsOf(c *call.Call, level clustermap.Level) []idtable.Request {
-	if c.Step != nil {
-		return b.requestsOfStep(c)
-	}
-	if derived, ok := c.Derived.([]idtable.Request); ok {
-		if level < sinceKeySetIDs {
-			return derived[:1]
-		}
-		return derived
-	}
-	key, _ := c.FirstKey()
-	b.requests[0].Set(&c.ID, digestOf(c), uint16(clustermap.SlotOf(key)), c.Identity)
-	if !c.IsBlock || level < sinceKeySetIDs {
-		return b.requests[:1]
-	}
-	if b.keys = command.KeySet(b.keys, c.Commands); len(b.keys) == 1 {
-		return b.requests[:1]
-	}
-	b.requests[1] = b.requests[0].WithinKeySet(c.ID, b.keys)
-	return b.requests[:]
-}
-
-// digestOf names a call's request ID within the scope of its first key.
-func digestOf(c *call.Call) *idtable.Digest {
-	if c.IDDigest == (idtable.Digest{}) {
-		key, _ := c.FirstKey()
-		c.IDDigest = idtable.DigestOf(c.ID, key)
-	}
-	return (*idtable.Digest)(&c.IDDigest)
-}
-
-// lookUp decides what becomes of a call with these requests, and returns its stored reply if it has one.
-func (e *Engine) lookUp(p *values.Partition, requests []idtable.Request, now int64) (idtable.Outcome, *idtable.Reply, error) {
-	outcome, stored, err := e.lookUpID(p, &requests[0], now)
-	if err != nil || outcome != idtable.New || len(requests) == 1 {
-		return outcome, stored, err
-	}
-	outcome, _, err = e.lookUpID(p, &requests[1], now)
-	if outcome != idtable.New {
-		outcome = idtable.Reused
-	}
-	return outcome, stored, err
-}
 
 // executeOnce runs the call only if its request ID is new. Every replica stores
 // the reply along with the changes, so it goes wherever the data goes.
@@ -214,7 +165,9 @@ func (x *execution) remember(requests []idtable.Request, reply []byte) {
 		x.idQuotas.noteReply(len(reply))
 	}
 	if requests[0].Keep > 0 {
-		x.dateKept(requests)
+		for i := range requests {
+			x.dateKept(&requests[i], reply)
+		}
 	}
 	if len(reply) >= records.LongReplyBytes && requests[0].Keep == 0 {
 		parts := x.tx.PutReply(requests[0], reply)
@@ -229,8 +182,8 @@ func (x *execution) remember(requests []idtable.Request, reply []byte) {
 		x.remembered = true
 		ids.Record(&requests[0], reply)
 	}
-	if len(requests) > 1 {
-		ids.Record(&requests[1], nil)
+	for i := 1; i < len(requests); i++ {
+		ids.Record(&requests[i], nil)
 	}
 }
 

@@ -117,7 +117,7 @@ func (x *execution) rememberOpenShare(id requestid.ID, holdsData bool) error {
 		x.idQuotas.noteReply(len(x.out.Body))
 	}
 	if id.Keep > 0 {
-		x.dateKept(requests)
+		x.dateKept(&requests[0], nil)
 	}
 	x.tx.PrepareEnd(len(x.out.Body))
 	x.remembered = true

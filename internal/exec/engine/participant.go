@@ -115,11 +115,13 @@ func (x *execution) vote(lock *twophase.Lock) (twophase.Outcome, error) {
 		return twophase.Agreed, nil
 	}
 	if c.RequestID != nil && !broken.Rule("T10 a retry in another order runs") { // T10
-		requests := x.requestsOfStep(c)
-		outcome, _, err := x.lookUpID(x.partition, &requests[len(requests)-1], x.entry.Time)
-		if err != nil || outcome == idtable.Stored || outcome == idtable.Reused {
-			x.out.Error(errIDReused)
-			return twophase.Refused, err
+		requests := x.requestsOf(c, x.scope.Level())
+		for i := min(1, len(requests)-1); i < len(requests); i++ {
+			outcome, _, err := x.lookUpID(x.partition, &requests[i], x.entry.Time)
+			if err != nil || outcome == idtable.Stored || outcome == idtable.Reused {
+				x.out.Error(errIDReused)
+				return twophase.Refused, err
+			}
 		}
 	}
 	vote := x.runShare(lock, twophase.MaxVoteBytes)

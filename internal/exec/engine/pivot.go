@@ -15,7 +15,7 @@ func (x *execution) decide() (twophase.Outcome, error) {
 	}
 	var requests []idtable.Request
 	if c.RequestID != nil {
-		requests = x.requestsOfStep(c)
+		requests = x.requestsOf(c, x.scope.Level())
 	}
 	mayRun, err := x.answerIfKnown(requests) // T9
 	if mayRun = mayRun && s.Kind == twophase.Decide; mayRun {
@@ -58,7 +58,10 @@ func (x *execution) answerIfKnown(requests []idtable.Request) (isNew bool, err e
 	if broken.Rule("T9 the pivot ignores the request ID") {
 		return true, nil
 	}
-	return false, x.answerKnown(outcome, stored)
+	if err := x.answerKnown(outcome, stored); err != nil || outcome != idtable.Stored {
+		return false, err
+	}
+	return false, x.prolongReferral(requests[0], stored)
 }
 
 // runPivot runs the pivot's share of a new attempt, and reports whether the block has committed.
@@ -87,6 +90,9 @@ func (x *execution) runPivot(requests []idtable.Request) (committed bool) {
 			x.out.Body = twophase.Receipt{Attempt: s.Attempt, Replies: x.out.Body}.Append(x.out.Body[:0])
 		} else {
 			x.joinReplies(s)
+		}
+		if x.refusesLongKeptDecision() {
+			return false
 		}
 		if len(s.Writers) > 0 && !x.recordCommit() {
 			return false

@@ -45,7 +45,7 @@ func (e *Engine) admitStep(c *call.Call, p *values.Partition, now int64, reply *
 	s, ids := c.Step, p.RequestIDs()
 	dating := requestid.Dating{Time: now, Era: ids.Era()}
 	switch {
-	case now != 0 && !s.Swept && s.Name().Time > now+e.clockLead+maxIDLeadMilliseconds:
+	case now != 0 && !s.Swept && s.Name().Time > now+e.clockLead+requestid.MaxLeadMilliseconds:
 		refuse(reply, command.Error(dating.RefuseAhead()))
 	case s.IsOpen && s.Kind != twophase.Prepare && p.Settings().Level < sinceOpenShares:
 		refuse(reply, errLevelLags)
@@ -110,21 +110,6 @@ func attemptOf(s *twophase.Step) idtable.Request {
 	return idtable.Request{Time: s.Name().Time, Era: s.Era, Digest: idtable.DigestOf(s.Name(), scope[:]), Slot: uint16(s.Slot), Private: true}
 }
 
-// requestsOfStep is requestsOf for the block that a step belongs to.
-func (b *callBuffers) requestsOfStep(c *call.Call) []idtable.Request {
-	s := c.Step
-	era, generated := c.ID.Era()
-	b.requests[0] = idtable.Request{
-		Time: c.ID.Time, Keep: c.ID.Keep, Era: era, Digest: idtable.DigestOf(c.ID, s.Key), Fingerprint: s.Fingerprint, Slot: uint16(s.Slot),
-	}
-	b.requests[1] = b.requests[0]
-	b.requests[0].Private, b.requests[1].Digest = generated && s.HoldsData, s.KeySet
-	if s.KeySet == [len(s.KeySet)]byte{} {
-		return b.requests[:1]
-	}
-	return b.requests[:]
-}
-
 // prefetchLocks takes some calls' partitions through each level of the pointers to their locks together.
 func (e *Engine) prefetchLocks(calls []call.Previewed) {
 	for _, next := range calls {
@@ -151,7 +136,7 @@ func (e *Engine) previewStep(next call.Previewed) {
 		index.Prefetch(attempt.Time, attempt.Digest)
 	}
 	if c.Step.Kind == twophase.Decide && c.RequestID != nil {
-		for _, request := range e.requestsOfStep(c) {
+		for _, request := range e.requestsOf(c, clustermap.NewestLevel) {
 			index.Prefetch(request.Time, request.Digest)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
 // A transfer's payload travels through a partition as a command's does. Its first
@@ -251,6 +252,9 @@ func (i ignored) Element(element values.Element) {
 func (i ignored) Request(record idtable.Record) error {
 	if record.Keep > 0 {
 		*i.level = max(*i.level, clustermap.Level6)
+	}
+	if record.Owner != requestid.Unowned {
+		*i.level = max(*i.level, clustermap.Level7)
 	}
 	return nil
 }

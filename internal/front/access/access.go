@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/acl"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 var (
@@ -55,10 +56,22 @@ func (c *Check) Command(parsed *command.Command, invalid error, ownClient bool) 
 		onlyOperands := ownClient && ownClientNeeds[parsed.Spec] || onlyCarriesID(parsed) || parsed.Spec == discardSpec && c.Session.Transaction.Open()
 		denial = user.CheckWith(&c.Meter, parsed, onlyOperands)
 	}
+	if denial == nil && parsed.Spec.Is(command.RunsBlock) && c.Session.Transaction.Open() {
+		denial = c.blockID(user)
+	}
 	if denial != nil {
 		return Deny(c.Session, denial)
 	}
 	return invalid
+}
+
+// blockID judges the request ID of the open block. The command that carries it may have no key, or have been queued under other rules.
+func (c *Check) blockID(user *acl.User) *acl.Denial {
+	block := c.Session.Transaction.Block()
+	if key := block.KeptKey(); key != nil {
+		return user.CheckID(&c.Meter, block.RequestID(), key)
+	}
+	return nil
 }
 
 // mayRun takes the error with which a command was parsed. A gateway runs commands across slots.
@@ -98,15 +111,18 @@ func RestrictScript(s *session.Session, parsed *command.Command, invalid error) 
 	}
 }
 
-// Step checks a step of a block across slots, and returns the payload to submit. IDKey scopes its request ID, if it has one.
-func (c *Check) Step(payload []byte, share *command.Call, idKey []byte) ([]byte, error) {
+// Step checks a step of a block across slots, and returns the payload to submit.
+func (c *Check) Step(payload []byte, share *command.Call, step *twophase.Step) ([]byte, error) {
 	user := RestrictedUser(c.Session)
 	if user == nil {
 		return payload, nil
 	}
 	var named [][]byte
 	if share.RequestID != nil {
-		named = append(named, idKey)
+		if denial := user.CheckID(&c.Meter, share.RequestID, step.Key); denial != nil {
+			return nil, Deny(c.Session, denial)
+		}
+		named = append(named, step.Key)
 	}
 	for _, watch := range share.Watches {
 		named = append(named, watch.Key)
@@ -126,5 +142,5 @@ func (c *Check) Step(payload []byte, share *command.Call, idKey []byte) ([]byte,
 			return nil, Deny(c.Session, denial)
 		}
 	}
-	return share.RestrictStep(payload, user.ForScripts()), nil
+	return step.Personal(share.RestrictStep(payload, user.ForScripts()), user.Name), nil
 }

@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/front/access"
 	"lanternfall.example/tallow/internal/proto/acl"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 // This file checks each command against its user's permissions, and brings changes of users to connections that send nothing.
@@ -22,10 +23,10 @@ func (c *Conn) authorize(parsed *command.Command, invalid error) error {
 }
 
 // AuthorizeStep is [access.Check.Step].
-func (c *Conn) AuthorizeStep(payload []byte, share *command.Call, idKey []byte) ([]byte, error) {
+func (c *Conn) AuthorizeStep(payload []byte, share *command.Call, step *twophase.Step) ([]byte, error) {
 	check := access.Check{Session: c.session}
 	defer c.giveWayAfter(&check.Meter)
-	return check.Step(payload, share, idKey)
+	return check.Step(payload, share, step)
 }
 
 // giveWayAfter lets other connections have a turn before this one's next command, if matching the user's patterns took long.

@@ -5,6 +5,7 @@ import (
 
 	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/front/access"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -98,6 +99,9 @@ func (h *handler) runAtomically(op *conn.Call, payload, firstKey []byte) {
 		} else {
 			op.Answer(op.Reply.Body)
 		}
+	}
+	if user := access.RestrictedUser(h.conn.Session()); user != nil {
+		stream = stream.ForUser(user.Name)
 	}
 	transaction := stream.ForPop(h.popOf(op)).ForwardAcross(h.conn.Waiting(), h.relay(op), call, h.shard.interpret)
 	if h.across == nil {

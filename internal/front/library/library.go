@@ -110,6 +110,8 @@ func (l *Library) Ready(cmd *command.Command, use Use, found *Finding) (wait fun
 	case found.roams:
 		cmd.RunScriptAcrossSlots(found.key)
 		use.InBlock, err = true, command.ErrCrossSlot
+	case found.key != nil && !l.atGateway() && use.Seed != 0 && use.BlockKey != nil && !command.SameSlot(found.key, use.BlockKey):
+		cmd.Strand(use.BlockKey)
 	case found.key != nil:
 		cmd.RunScriptAt(found.key, found.seed)
 	}

@@ -4,6 +4,7 @@
 //
 //   - ONCE, IFVERSION, IFWATCHED, STRICT, TALLOW and BLOCKSTEP need what the commands that they carry need.
 //   - ONCEKEY and WATCHID need any access to their key.
+//   - A kept request ID, in any form, also needs write access to its first key, and any command that writes.
 //   - WATCHTOKEN and IFUNCHANGED need +watch.
 //   - SHELVE needs +script|flush, and SHELVED +script|show.
 //   - DROPREPLY needs write access to its key, and any command that writes.

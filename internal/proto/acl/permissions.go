@@ -70,11 +70,14 @@ func CategoriesOf(spec *command.Spec) []string {
 }
 
 // Check returns nil if the user may run a command.
-func (p *Permissions) Check(cmd *command.Command) *Denial { return p.check(cmd, false, new(Meter)) }
+func (p *Permissions) Check(cmd *command.Command) *Denial { return p.CheckWith(new(Meter), cmd, false) }
 
 // CheckWith is Check for one of several commands that share a limit. With onlyOperands, any user may run it on its own keys and channels.
 func (p *Permissions) CheckWith(m *Meter, cmd *command.Command, onlyOperands bool) *Denial {
-	return p.check(cmd, onlyOperands, m)
+	if denial := p.check(cmd, onlyOperands, m); denial != nil || !cmd.HasKey {
+		return denial
+	}
+	return p.CheckID(m, cmd.RequestID, cmd.Key)
 }
 
 // Reads reports whether some pattern lets the user read a key.
@@ -138,6 +141,8 @@ const (
 	ForKey
 	ForOption
 	ForChannel
+	// ForKeeping refuses a kept request ID.
+	ForKeeping
 	// ForCost says that the check was given up.
 	ForCost
 )
@@ -174,6 +179,8 @@ func (d *Denial) Explain() string {
 		return "User " + d.User + " has no permissions to run the '" + d.Object + "' command"
 	case ForCost:
 		return "Matching this command against the patterns of user " + d.User + " takes too long; use fewer or shorter names or patterns"
+	case ForKeeping:
+		return "User " + d.User + " may not write the first key, and so may not keep a request ID on it"
 	case ForOption:
 		return d.Object + " option of SORT denied due to insufficient ACL permissions."
 	default:
@@ -182,5 +189,5 @@ func (d *Denial) Explain() string {
 }
 
 func (r Reason) String() string {
-	return [...]string{ForLogin: "auth", ForCommand: "command", ForKey: "key", ForOption: "key", ForChannel: "channel", ForCost: "key"}[r]
+	return [...]string{ForLogin: "auth", ForCommand: "command", ForKey: "key", ForOption: "key", ForChannel: "channel", ForCost: "key", ForKeeping: "key"}[r]
 }

@@ -7,6 +7,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/buffers"
 	"lanternfall.example/tallow/internal/base/wire"
+	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
 // WatchToken is a key's state at the time of WATCH, as one element of the reply
@@ -25,6 +26,7 @@ type Block struct {
 	key                   []byte
 	hasKey                bool
 	requestID             []byte
+	keptKey               []byte
 	idWatch               uint64
 	flags                 payloadFlags
 	watches               []byte
@@ -77,6 +79,9 @@ func (b *Block) Add(c Command) error {
 	b.hasRange = b.hasRange || c.Spec.Is(ReturnsRange)
 	b.publishes, b.mayPublish = b.publishes || c.Spec.Is(Publishes) || c.ScriptMayPublish, b.mayPublish || c.MayPublish()
 	b.startsKeyless = b.startsKeyless || b.count == 1 && !c.HasKey
+	if c.HasKey && !b.namesKey && (requestid.IsKept(c.RequestID) || requestid.IsKept(b.requestID)) {
+		b.keptKey = append([]byte{}, c.Key...)
+	}
 	b.namesKey = b.namesKey || c.HasKey
 	b.updates = b.updates || c.NamesPop || c.Spec.Is(MayGrow) && c.Changes() && !c.Takes() || c.TakesAndUpdates() || b.publishes
 	b.taking.Add(&c)
@@ -142,6 +147,9 @@ func (b *Block) IsRevocable() bool { return b.taking.IsRevocable() }
 
 // RequestID returns nil unless the block is under ONCE.
 func (b *Block) RequestID() []byte { return b.requestID }
+
+// KeptKey returns the key that scopes the request ID, if that is a kept one, and else nil.
+func (b *Block) KeptKey() []byte { return b.keptKey }
 
 // Updates reports whether a command of the block may add data or publish.
 func (b *Block) Updates() bool { return b.updates }

@@ -28,7 +28,10 @@ func scriptNumKeys(args [][]byte) []byte {
 }
 
 // isOnlyRouted reports whether a script's key is none of its KEYS.
-func isOnlyRouted(args [][]byte) bool { return IsWord(scriptNumKeys(args), "at") || seedIn(args) != 0 }
+func isOnlyRouted(args [][]byte) bool {
+	numKeys := scriptNumKeys(args)
+	return IsWord(numKeys, "at") || seedIn(args) != 0 || string(numKeys) == stranded
+}
 
 // Restrict binds a command that runs a script by some encoded permissions too.
 // They go first, where no length that a client has chosen can cover them.

@@ -3,6 +3,7 @@ package command
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -40,6 +41,15 @@ func StepHeaderOf(payload []byte) []byte {
 	var in wire.Reader
 	decodeHeader(payload, &in)
 	return in.Bytes()
+}
+
+// WithStepHeader returns a copy of a step's payload that has another header.
+func WithStepHeader(payload, header []byte) []byte {
+	var in wire.Reader
+	decodeHeader(payload, &in)
+	before := payload[:len(payload)-in.Len()]
+	in.Bytes()
+	return slices.Concat(before, wire.AppendBytes(nil, header), payload[len(payload)-in.Len():])
 }
 
 // RequestIDOf returns that of a payload, or nil.

@@ -122,7 +122,7 @@ func (s *Step) IsTimed() bool { return s.Time != 0 || s.Span != Span{} }
 
 // A step's header is varints and strings:
 //
-//	any      | kind | flags | slot | attempt | era | age | first key | fingerprint | key set |   the last three with a request ID only
+//	any      | kind | flags | slot | attempt | era | age | identity, with a request ID only |
 //	Prepare  | pivot | round |
 //	Decide   | restores | refusal after | refusal | count | writer ... | count | piece ... | endings, if flagged |
 //	Finish   | time | after | keep |   if it is open
@@ -152,13 +152,27 @@ func flagIf(set bool, flag uint64) uint64 {
 // AppendPayload appends the step with its slot's share of the block, which may be nil.
 func (s *Step) AppendPayload(dst []byte, share *command.Block) []byte {
 	var buffer [512]byte
+	return share.AppendStepPayload(dst, s.ID, s.appendHeader(buffer[:0]))
+}
+
+// Personal returns the payload from which the step was decoded, as the personal request of a restricted user.
+func (s *Step) Personal(payload []byte, user string) []byte {
+	if s.ID == nil || s.Kind == Prepare { // a Prepare neither stores a block's reply nor gets one
+		return payload
+	}
+	personal := *s
+	personal.Owner = s.Owner.Of(user)
+	return command.WithStepHeader(payload, personal.appendHeader(nil))
+}
+
+func (s *Step) appendHeader(dst []byte) []byte {
 	flags := flagIf(s.Wait, flagWait) | flagIf(s.Commit, flagCommit) | flagIf(s.HoldsData, flagHoldsData) | flagIf(s.Swept, flagSwept)
 	flags |= flagIf(s.IsTimed(), flagTimed) | flagIf(s.MayLag, flagMayLag) | flagIf(s.IsTrial, flagTrial)
 	flags |= flagIf(s.IsOpen, flagOpen) | flagIf(s.MayHoldBoard, flagMayHoldBoard) | flagIf(s.IsInStream, flagInStream) | flagIf(len(s.Endings) > 0, flagEndings)
-	header := wire.AppendBytes(wire.AppendUint(buffer[:0], uint64(s.Kind), flags, uint64(s.Slot)), s.Attempt)
+	header := wire.AppendBytes(wire.AppendUint(dst, uint64(s.Kind), flags, uint64(s.Slot)), s.Attempt)
 	header = wire.AppendUint(header, uint64(s.Era), uint64(s.Age))
 	if len(s.ID) > 0 {
-		header = wire.AppendBytes(wire.AppendUint(wire.AppendBytes(header, s.Key), s.Fingerprint), s.KeySet[:])
+		header = s.appendIdentity(header)
 	}
 	switch s.Kind {
 	case Prepare:
@@ -180,7 +194,7 @@ func (s *Step) AppendPayload(dst []byte, share *command.Block) []byte {
 	if s.IsTimed() {
 		header = wire.AppendUint(s.Span.append(wire.AppendUint(header, uint64(s.Time))), s.Trace)
 	}
-	return share.AppendStepPayload(dst, s.ID, header)
+	return header
 }
 
 // Decode replaces the step with that of a call, and points into its payload. It reuses the step's memory.
@@ -193,8 +207,7 @@ func (s *Step) Decode(c *command.Call) error {
 	s.IsInStream = flags&flagInStream != 0 && s.IsOpen && s.Kind == Decide
 	s.Slot, s.Attempt, s.Era, s.Age = readSlot(&in), in.Bytes(), int64(in.Uint()), int64(in.Uint())
 	if s.ID = c.RequestID; s.ID != nil {
-		s.Key, s.Fingerprint = in.Bytes(), in.Uint()
-		copy(s.KeySet[:], in.Bytes())
+		s.readIdentity(&in)
 	}
 	switch s.Kind {
 	case Prepare:

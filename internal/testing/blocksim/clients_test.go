@@ -81,6 +81,7 @@ type operation struct {
 	commands []command.Command
 	watches  []command.Watch
 	guards   []guard
+	user     string
 	began    time.Duration
 	// twin has the same request ID and the opposite order, as after a careless retry.
 	twin *operation

@@ -41,7 +41,7 @@ func (w *world) coordinate(op *operation, done func(coordinator.Result)) {
 	var transaction *coordinator.Transaction
 	transaction = coordinator.New(g, coordinator.Request{
 		OnReady: g.joinPipeline(func() coordinator.Turn { return transaction.TakeTurn(true, w.IntN(4) > 0) }),
-		Watches: op.watches, Commands: op.commands, HidesOwnID: true, Lines: &g.lines, Crossings: &g.crossings, Boards: &g.boards, Interpreter: w.machine.interpret,
+		User:    op.user, Watches: op.watches, Commands: op.commands, HidesOwnID: true, Lines: &g.lines, Crossings: &g.crossings, Boards: &g.boards, Interpreter: w.machine.interpret,
 	})
 	g.gateways, w.history.gateways[transaction] = append(g.gateways, g), g
 	transaction.Start()
