@@ -1,11 +1,6 @@
 package control
 
-import (
-	"slices"
-
-	"lanternfall.example/tallow/internal/base/broken"
-	"lanternfall.example/tallow/internal/proto/clustermap"
-)
+import "lanternfall.example/tallow/internal/proto/clustermap"
 
 // Offer is what a node tells controllers that have lost the map, so that they can rebuild it.
 type Offer struct {
@@ -80,33 +75,4 @@ func (h Holdings) Offer(registration Registration, best clustermap.Stamp) *Offer
 		}
 	}
 	return offer
-}
-
-// MustSaveFirst reports whether a node must have next on its disk before it acts on it. A rebuild can
-// work out every other change from the nodes' logs, so the saved map may lag in those.
-func MustSaveFirst(saved, next *clustermap.Map, self clustermap.Member) bool {
-	if !next.Created() {
-		return false
-	}
-	if saved.Stamp().Era != next.Stamp().Era || saved.Level != next.Level || saved.Restore != next.Restore || saved.Clock != next.Clock ||
-		saved.Users.Changed != next.Users.Changed || saved.Standby.Changed != next.Standby.Changed || !slices.Equal(saved.Home, next.Home) ||
-		saved.ExtraCopies != next.ExtraCopies || len(saved.Nodes) != len(next.Nodes) || len(saved.Partitions) != len(next.Partitions) || !saved.Current(self) {
-		return true
-	}
-	if !slices.EqualFunc(saved.Nodes, next.Nodes, func(was, is *clustermap.Node) bool {
-		return was.Forgot == is.Forgot && (was.Woke == is.Woke || broken.Rule("R18 nodes need not save that one has woken")) && (was.Machine == is.Machine || broken.Rule("R18 nodes need not save that one has changed machine"))
-	}) {
-		return true
-	}
-	// For as long as a saved set names a process that ran on another folder, a rebuild counts this one as empty.
-	foreign := func(member clustermap.Member) bool {
-		return member.Node == self.Node && member != self && !slices.Contains(next.Node(self.Node).Holds, member.Incarnation)
-	}
-	for i, p := range next.Partitions {
-		old := saved.Partitions[i]
-		if p.Epoch.Generation() != old.Epoch.Generation() || slices.ContainsFunc(old.LastServed(), foreign) && !slices.ContainsFunc(p.LastServed(), foreign) {
-			return true
-		}
-	}
-	return false
 }

@@ -97,8 +97,7 @@ func (f *follower) prepare(ctx context.Context) error {
 		s := &shard{importer: f.importer, name: master.Options().Addr, slots: f.source.first[i][slotsField], owns: new(slotSet)}
 		s.psyncNames = append([]string{"PSYNC"}, f.options.OtherPSYNCNames...)
 		s.batch = batchFor(f.target, s.noteEmptied)
-		s.holds, s.lag.heard = newHolds(s.batch, f.target.Now), time.Now()
-		s.doubted, s.gone = map[string]bool{}, map[string]bool{}
+		s.keyNotes, s.lag.heard = newKeyNotes(s.batch, f.target.Now), time.Now()
 		s.applied.Store(loading)
 		if err := cmp.Or(s.readClock(ctx, master), s.owns.add(s.slots)); err != nil {
 			return err

@@ -32,8 +32,8 @@ func TestNoFormOfExpiryLeavesAnEarlierOneHeld(t *testing.T) {
 		"HSETEX k PX 5 FIELDS 1 f v": true, "HSETEX k FIELDS 1 f v PXAT 2000000": true, "HPEXPIREAT k 2000000 FIELDS 1 f GT": true,
 		"HPEXPIREAT k FIELDS 1 f 2000000": true, "HEXPIRE k 5 FIELDS 1 f": true, "HGETEX k EX 5 FIELDS 1 f": true,
 	} {
-		s := &shard{in: new(wireReader), importer: &importer{source: new(source)}, batch: new(batch), doubted: map[string]bool{}}
-		s.holds, s.source.deadlines.now = newHolds(s.batch, time.Now), time.Now
+		s := &shard{in: new(wireReader), importer: &importer{source: new(source)}, batch: new(batch)}
+		s.keyNotes, s.source.deadlines.now = newKeyNotes(s.batch, time.Now), time.Now
 		s.lead.Store(new(time.Duration))
 		for _, line := range []string{"PEXPIREAT k " + earlier, line} {
 			if err := s.replay(t.Context(), strings.Fields(line)); err != nil {

@@ -38,21 +38,14 @@ type shard struct {
 	psyncNames []string
 
 	batch *batch
-	holds *holds
 	spool *spool
 	in    *wireReader
 	// selected is the database that the source's commands are for.
 	selected int
 	// queued has the commands since MULTI, or is nil.
 	queued [][]string
-	// thinned names the hash of which the last command expired fields, if any. If those were all, the source deletes it next.
-	thinned []string
 
-	// untouched has the keys that an audit or a fetch has read, until a command names them.
-	untouched map[string]bool
-	// doubted has the keys that may differ from the source's. Those that the source turns out to lack move to gone.
-	// They are deleted only once no other is in doubt, since one may have been renamed to a key that is yet to be fetched.
-	doubted, gone map[string]bool
+	keyNotes
 	// hasDoubts lasts until all of those changes are committed.
 	hasDoubts atomic.Bool
 	// hollowKeys is how many more keys the source has than Tallow: see holds.
@@ -69,6 +62,23 @@ type shard struct {
 	// audited says that every key has been compared since the last snapshot.
 	audited atomic.Bool
 	lag     lagMeter
+}
+
+// keyNotes are all that a shard remembers of single keys. They are true of one snapshot and the commands after it, so the next snapshot replaces them whole.
+type keyNotes struct {
+	holds *holds
+	// thinned names the hash of which the last command expired fields, if any. If those were all, the source deletes it next.
+	thinned []string
+
+	// untouched has the keys that an audit or a fetch has read, until a command names them.
+	untouched map[string]bool
+	// doubted has the keys that may differ from the source's. Those that the source turns out to lack move to gone.
+	// They are deleted only once no other is in doubt, since one may have been renamed to a key that is yet to be fetched.
+	doubted, gone map[string]bool
+}
+
+func newKeyNotes(to *batch, now func() time.Time) keyNotes {
+	return keyNotes{holds: newHolds(to, now), doubted: map[string]bool{}, gone: map[string]bool{}}
 }
 
 // server returns the one that now has the shard.
@@ -304,7 +314,7 @@ func (s *shard) clear(ctx context.Context) error {
 	if err := s.batch.flush(ctx); err != nil {
 		return err
 	}
-	s.holds, s.untouched = newHolds(s.batch, s.target.Now), nil
+	s.keyNotes = newKeyNotes(s.batch, s.target.Now)
 	for names, err := range s.target.ScanAll(ctx, "COUNT", "1000") {
 		for _, name := range names {
 			if err == nil && (!s.source.isCluster || s.owns[clustermap.SlotOf(name)]) {
