@@ -18,6 +18,8 @@ type Service struct {
 	Info func() []session.Section
 	// Cluster says that the service is a node, which answers CLUSTER.
 	Cluster bool
+	// IsStandby is as [session.Config] has it.
+	IsStandby func() bool
 	// MostConnections, if set, may lower Config.MaxConnections while the server runs.
 	MostConnections func() int
 	// Backend is needed only by handlers that use [calls.Call.Submit].

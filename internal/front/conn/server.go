@@ -79,6 +79,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	s.sessions = session.NewHost(session.Config{
 		Users: s.config.Users, Cluster: s.service.Cluster, Version: s.config.Version, Port: address.Port, Info: s.info, HasSlowLog: true,
+		IsStandby: s.service.IsStandby,
 	})
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

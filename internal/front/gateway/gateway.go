@@ -74,6 +74,8 @@ type gateway struct {
 	copyKeys   []string
 	census     census
 	surveySlot atomic.Uint32
+	// standbyVotes is the number of linked nodes that call the cluster a standby, less those that don't.
+	standbyVotes atomic.Int32
 	// heardAt is when a node last took a report.
 	heardAt atomic.Pointer[time.Time]
 
@@ -143,8 +145,9 @@ func newGateway(config Config) (*gateway, error) {
 	g.census.ask = g.survey
 	g.pickSurveyor()
 	g.server = conn.NewServer(clients, conn.Service{
-		Open: g.newHandler,
-		Info: g.info,
+		Open:      g.newHandler,
+		Info:      g.info,
+		IsStandby: func() bool { return g.standbyVotes.Load() > 0 },
 		// One client always gets in, or a gateway with too few sockets could not even say so.
 		MostConnections: func() int { return max(sockets-clients.Loops*g.socketsOfShard(), 1) },
 	})

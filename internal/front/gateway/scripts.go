@@ -26,6 +26,7 @@ func newLibrary(cluster *driver.Client) *library.Library {
 }
 
 // followFlushes has the gateway's cache emptied whenever a node hears of a flush, until ctx ends.
+// Each change of the cluster's role counts as one, so that is also when it asks the node for its role.
 func (g *gateway) followFlushes(ctx context.Context, address string) {
 	const patience = library.FlushPoll + 2*time.Second
 	for known := int64(0); ctx.Err() == nil; pause(ctx) {
@@ -33,10 +34,28 @@ func (g *gateway) followFlushes(ctx context.Context, address string) {
 		if err != nil {
 			continue
 		}
+		vote, votedAt := int32(0), int64(-1)
 		known = g.scripts.FollowFlushes(known, func(known int64) (int64, error) {
+			if votedAt != known {
+				before := vote
+				vote, votedAt = node.voteOnStandby(patience), known
+				g.standbyVotes.Add(vote - before)
+			}
 			reply, err := node.ask(patience, "TALLOW", "FLUSHES", strconv.FormatInt(known, 10))
 			return reply.Int, err
 		})
+		g.standbyVotes.Add(-vote)
 		node.close()
 	}
+}
+
+// voteOnStandby returns zero for a node that does not say.
+func (l *nodeLink) voteOnStandby(patience time.Duration) int32 {
+	switch role, err := l.ask(patience, "ROLE"); {
+	case err != nil || len(role.Elements) == 0:
+		return 0
+	case role.Elements[0].Text() == "slave":
+		return 1
+	}
+	return -1
 }

@@ -68,6 +68,12 @@ func (f *flushCount) tellGateways(ctx context.Context) {
 	})
 }
 
+// Outdate empties a node's cache, and has the gateways empty theirs. It does not wait for them.
+func (l *Library) Outdate() {
+	l.clearCache()
+	l.flushCount.change(func() { l.flushCount.count++ })
+}
+
 // AwaitFlush answers a gateway's question at a node. It returns the node's count once that differs
 // from the known one, or else after FlushPoll. The context must end when the connection does.
 func (l *Library) AwaitFlush(ctx context.Context, connection uint64, known int64) int64 {

@@ -11,6 +11,7 @@ import (
 	"lanternfall.example/tallow/internal/copies"
 	"lanternfall.example/tallow/internal/front/calls"
 	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/front/library"
 	"lanternfall.example/tallow/internal/front/stats"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -57,6 +58,7 @@ type Backend interface {
 // A Server serves clients on behalf of a [Backend].
 type Server struct {
 	*conn.Server
+	scripts *library.Library
 	backend Backend
 	view    atomic.Pointer[topology.View]
 	news    news
@@ -85,14 +87,15 @@ type Stats struct {
 
 // New returns a server that does nothing until Serve is called.
 func New(config conn.Config, backend Backend) *Server {
-	s := &Server{backend: backend, news: news{leaving: map[clustermap.PartitionID]bool{}, next: make(chan struct{})}}
+	s := &Server{backend: backend, scripts: config.Scripts, news: news{leaving: map[clustermap.PartitionID]bool{}, next: make(chan struct{})}}
 	s.popNames, s.tenure = requestid.NewGenerator(), newTenure()
 	s.dealer.turns, s.loads.bySlot = map[clustermap.Slot]int{}, map[clustermap.Slot]*slotLoad{}
 	s.Server = conn.NewServer(config, conn.Service{
-		Open:    func(c *conn.Conn) conn.Handler { return &handler{server: s, conn: c, unsampled: rand.N(sampleEvery)} },
-		Info:    s.infoSections,
-		Cluster: true,
-		Backend: calls.Backend{Submit: backend.Submit, Explain: s.explain, Post: backend.Post, NewSpeculator: backend.NewSpeculator, IsShared: backend.IsShared, IsBehind: backend.IsBehind},
+		Open:      func(c *conn.Conn) conn.Handler { return &handler{server: s, conn: c, unsampled: rand.N(sampleEvery)} },
+		Info:      s.infoSections,
+		Cluster:   true,
+		IsStandby: func() bool { return !s.currentMap().Standby.Role.ServesClients() },
+		Backend:   calls.Backend{Submit: backend.Submit, Explain: s.explain, Post: backend.Post, NewSpeculator: backend.NewSpeculator, IsShared: backend.IsShared, IsBehind: backend.IsBehind},
 	})
 	return s
 }

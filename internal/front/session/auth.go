@@ -81,7 +81,7 @@ func (s *Session) appendGreeting(dst []byte) []byte {
 	dst = resp.AppendBulks(dst, "server", "tallow", "version", valkeyVersion)
 	dst = resp.AppendInt(resp.AppendBulk(dst, "proto"), int64(s.protocol))
 	dst = resp.AppendInt(resp.AppendBulk(dst, "id"), int64(s.id))
-	dst = resp.AppendBulks(dst, "mode", s.host.mode(), "role", "master")
+	dst = resp.AppendBulks(dst, "mode", s.host.mode(), "role", s.host.roleName("replica"))
 	return resp.AppendArray(resp.AppendBulk(dst, "modules"), 0)
 }
 

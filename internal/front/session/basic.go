@@ -52,8 +52,22 @@ func (*Session) onceKeyAlone(dst []byte, _ [][]byte) []byte {
 }
 
 // role names no replicas, since Tallow's backups are per partition and serve no client.
-func (*Session) role(dst []byte, _ [][]byte) []byte {
+func (s *Session) role(dst []byte, _ [][]byte) []byte {
+	if s.host.isStandby() { // it names no primary, since no one address is that
+		dst = resp.AppendInt(resp.AppendBulks(resp.AppendArray(dst, 5), "slave", ""), 0)
+		return resp.AppendInt(resp.AppendBulk(dst, "connected"), 0)
+	}
 	return resp.AppendArray(resp.AppendInt(resp.AppendBulk(resp.AppendArray(dst, 3), "master"), 0), 0)
+}
+
+func (h *Host) isStandby() bool { return h.config.IsStandby != nil && h.config.IsStandby() }
+
+// roleName takes a standby's, since HELLO and INFO have different words for that.
+func (h *Host) roleName(ofStandby string) string {
+	if h.isStandby() {
+		return ofStandby
+	}
+	return "master"
 }
 
 // wait answers WAIT and WAITAOF with what holds for every acknowledged write: it

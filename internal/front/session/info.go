@@ -97,7 +97,7 @@ func (h *Host) commonSections() []Section {
 		}},
 		{Name: "Clients", Fields: []Field{{"connected_clients", h.sessions.count()}}},
 		{Name: "Persistence", Fields: []Field{{"loading", 0}, {"aof_enabled", 1}}},
-		{Name: "Replication", Fields: []Field{{"role", "master"}, {"connected_slaves", 0}}},
+		{Name: "Replication", Fields: []Field{{"role", h.roleName("slave")}, {"connected_slaves", 0}}},
 		{Name: "Cluster", Fields: []Field{{"cluster_enabled", clusterEnabled}}},
 	}
 }

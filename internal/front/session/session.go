@@ -24,6 +24,8 @@ type Config struct {
 	// Cluster says that the process is a node, which answers CLUSTER by itself.
 	// Otherwise it poses as one plain server.
 	Cluster bool
+	// IsStandby, if set, reports whether the cluster's role keeps it from serving clients.
+	IsStandby func() bool
 	// HasSlowLog says that the server answers CONFIG where that concerns the slow log.
 	HasSlowLog bool
 	// Version is Tallow's own version.

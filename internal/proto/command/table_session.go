@@ -82,7 +82,7 @@ var serverFamily = family{
 		{231, "memory", clustermap.Level4, -2, Read, secondKey, NoElements, LoadHeader, NoMerge,
 			"USAGE key [SAMPLES count]", "O(1)", "Estimates a key's bytes, whether or not it is in memory."},
 		{0, "role", level0, 1, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
-			"", "O(1)", "Replies that the server is a primary."},
+			"", "O(1)", "Replies that the server is a primary, unless its cluster is a standby."},
 		{0, "slowlog", level0, -2, Local | Stateless, noKeys, NoElements, LoadHeader, NoMerge,
 			"GET|LEN|RESET [count]", "O(nodes)", "Lists the calls that have held a partition for long, in the whole cluster."},
 		{225, "time", level0, 1, Local | ReadsClock | Stateless, noKeys, NoElements, LoadHeader, NoMerge,

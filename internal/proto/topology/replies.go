@@ -107,6 +107,9 @@ func (v *View) Info(protocol resp.Protocol) []byte {
 		if len(v.ranges) > 0 {
 			state, slots = "ok", clustermap.SlotCount
 		}
+		if !v.layout.Standby.Role.ServesClients() {
+			state = "fail"
+		}
 		for _, s := range v.members() {
 			owners, known = owners+min(len(s.ranges), 1), known+1+int(min(s.readPort, 1))
 		}
