@@ -1,7 +1,7 @@
 # A home zone, and a standby
 
 A studio that loses a region had to restore a backup, which takes hours. A standby is a second cluster that follows the first, and takes over at one instant
-with its request IDs. [Regions](../docs/regions.md) is its manual, and [Failover](../internal/controlplane/failover/doc.go) has its rules, S1 to S5.
+with its request IDs. [Regions](../docs/regions.md) is its manual, and [Failover](../internal/controlplane/failover/doc.go) has its rules, S1 to S7.
 
 ## The home
 
@@ -62,7 +62,7 @@ But locks, grants, audits, message IDs and the halt after a panic all use an ent
 | Promotion adopts the source's clock, in a new epoch | The standby keeps its clock, and only the logged epoch and steps are shifted | A new epoch under a leader that had not yet learnt the time let wrong clocks in |
 | The standby is promoted, and the source then follows | The source follows first | The source alone then decides whether a switch is called off, by one compare-and-set |
 | The standby's controller drives a switch | The command does | A stored wish to switch would fire when a broken link came back. The price is that a killed command leaves writes stopped until it is run again |
-| `forget` empties a standby | It serves its copy | That may be the only one left |
+| `forget` empties a standby | It serves its copy | That may be the only one left. Without an instant it [still emptied it](bugs/forget-erases-an-old-source.md) in release 0.5 |
 
 `follow` at first needed no flag at an old source, since `promote --accept-data-loss` had given up its last writes. But that consent is for a source that is gone, and one that is back may have the only copy of hours of writes.
 The controllers now refuse any `follow` that may drop writes which its source lacks, and name them, until it has that flag too. That also covers a second standby that was ahead of the promoted one, and one whose source has gone back to old folders.
@@ -94,12 +94,11 @@ The last search, of 50,000 seeds, passed.
 ### Limits
 
 - No cut succeeds while a source partition lacks a primary.
-- A new leader of the standby's controllers takes no cuts until it has reached the source's.
 - Only the source's controllers are told of a promotion. Its nodes serve until those hear, and after a restart too.
 - Standbys of one source know nothing of each other, so [two can be promoted](bugs/two-successors.md) while it is away.
 - While a partition is copied anew, one replica alone holds the instant.
 - A folder put together from data of before `follow` and a log of after it would pass for the source's. The simulator does not make one.
-- A source that goes back to old folders is noticed only if a partition had changed its epoch or set since. Otherwise its logs merely part from the standby's, which copies them anew.
+- A source that goes back to old folders is [not always noticed](bugs/standby-follows-a-rollback.md).
 - Only `follow` compares the nodes' memory. A smaller node that joins later, or an old source after a switch, runs under the other cluster's limits.
 - Edges are recruited only after promotion, so an event is overloaded until they have filled.
 

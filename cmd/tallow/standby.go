@@ -82,11 +82,12 @@ func (c promoteCommand) Run(ctx context.Context) error {
 }
 
 type forgetCommand struct {
-	Admin adminFlags `embed:""`
+	Admin          adminFlags `embed:""`
+	AcceptDataLoss bool       `typed:"" help:"At a standby that has no instant, serve what is left of each partition."`
 }
 
 func (forgetCommand) Help() string {
-	return `A standby then serves its copy as of its instant, while its source goes on as before. A promoted cluster stops looking for its old source. At a source, it calls off an interrupted switch, or undoes its replacement. Example:
+	return `A standby then serves its copy as of its instant, while its source goes on as before. Without an instant it needs --accept-data-loss, and partitions may be empty or of different moments. A promoted cluster stops looking for its old source. At a source, it calls off an interrupted switch, or undoes its replacement. Example:
 
   tallow standby forget`
 }
@@ -96,11 +97,11 @@ func (c forgetCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	switch was, err := standby.Forget(ctx, options); {
+	switch was, err := standby.Forget(ctx, options, c.AcceptDataLoss); {
 	case err != nil:
 		return err
 	case was.Role == clustermap.Follows && was.Instant == nil:
-		fmt.Println("the cluster follows nothing now, and is empty")
+		fmt.Println("the cluster follows nothing now, and serves what was left of each partition, which is not one instant")
 	case was.Role == clustermap.Follows:
 		fmt.Println("the cluster follows nothing now, and serves its own copy; its source has not been told")
 	default:

@@ -26,6 +26,9 @@ type cutter struct {
 // reportEnds says where the logs end, and holds them there for the given time at most.
 func (c *cutter) reportEnds(hold time.Duration) transfer.Reply {
 	n, reply := c.node, stoppingReply
+	if refusal := n.Map().Standby.Role.Refusal(); clustermap.IsForAnotherCluster(refusal) { // its data is not that of this moment
+		return transfer.Reply{Outcome: transfer.Again, Reason: "another cluster takes the writes, so back up or archive that one"}
+	}
 	n.onHost(func() {
 		if hold == 0 {
 			c.ends = n.host.Ends()
@@ -77,8 +80,12 @@ func (c *cutter) release() transfer.Reply {
 	for deadline := time.Now().Add(confirmWait); more && time.Now().Before(deadline); n.onHost(confirm) {
 		time.Sleep(confirmPoll)
 	}
-	if n.Map().Restore.UnderWay() {
+	m := n.Map()
+	if m.Restore.UnderWay() {
 		return restoringReply
+	}
+	if m.Level >= clustermap.Level7 {
+		reply.Number |= int64(m.Version) << transfer.MapShift
 	}
 	return reply
 }

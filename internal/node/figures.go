@@ -83,7 +83,7 @@ func (n *Node) replicationFigures() []figure {
 		{"cluster_controllers_absent", int64(n.absentControllers), "Controllers that do not vote, as their leader last said."},
 		{"problems", int64(len(n.findings().Problems)), "Problems that this node reports to tallow status."},
 		{"clock_skew_seconds", n.clockSkew(), "This machine's clock, less the cluster's time; 0 while that is unknown."},
-		{"standby_lag_seconds", int64(n.Map().Standby.Lag(n.host.Now()).Seconds()), "Age of the instant to which this standby could be promoted; 0 without one."},
+		{"standby_lag_seconds", int64(n.Map().StandbyLag(n.host.Now()).Seconds()), "Age of the instant to which this standby could be promoted; 0 without one."},
 		{"socket_threads", int64(n.loop.SocketThreads()), "Threads that serve clients' sockets; 0 while the main thread has time for them."},
 		{"core_busy_milliseconds_total", n.busy.Milliseconds(), "Time in which the core has worked, without clients' sockets."},
 		{"polling_milliseconds_total", n.loop.Spun().Milliseconds(), "CPU time in which threads have polled for work instead of sleeping."},

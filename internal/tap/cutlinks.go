@@ -28,6 +28,8 @@ type cutLink struct {
 	released transfer.Reply
 	// versions is the highest that it has reported with its ends.
 	versions uint64
+	// has is the newest map that it has named.
+	has clustermap.Version
 }
 
 func (l *cutLink) ends(ctx context.Context, hold time.Duration) ([]clustermap.LogPosition, error) {
@@ -42,7 +44,7 @@ func (l *cutLink) ends(ctx context.Context, hold time.Duration) ([]clustermap.Lo
 
 func (l *cutLink) release(ctx context.Context) ([]clustermap.LogPosition, error) {
 	reply, err := l.ask(ctx, transfer.Request{Verb: transfer.VerbRelease})
-	l.released = reply
+	l.released, l.has = reply, max(l.has, clustermap.Version(reply.Number>>transfer.MapShift))
 	return reply.Ends, err
 }
 
@@ -112,7 +114,7 @@ func (c *Cutter) Delivered() (names []string, isKnown bool) {
 	for _, link := range c.links {
 		if reply := link.released; reply.Outcome == transfer.Done {
 			names = append(names, strings.Fields(reply.Reason)...)
-			isKnown = isKnown && reply.Number == transfer.NamesPops
+			isKnown = isKnown && reply.Number&transfer.NamesPops != 0
 		}
 		link.released = transfer.Reply{}
 	}
@@ -125,6 +127,14 @@ func (c *Cutter) Versions() (versions uint64) {
 		versions = max(versions, link.versions)
 	}
 	return versions
+}
+
+// NewestMap returns the newest that a primary has had at any Take, as far as they say.
+func (c *Cutter) NewestMap() (newest clustermap.Version) {
+	for _, link := range c.links {
+		newest = max(newest, link.has)
+	}
+	return newest
 }
 
 // Close closes its links.

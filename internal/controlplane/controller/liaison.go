@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -45,6 +44,14 @@ func (c *Core) Director() *failover.Director {
 	return c.leader.director
 }
 
+// Time returns the cluster's in Unix milliseconds, or zero if this controller does not lead or know it.
+func (c *Core) Time() int64 {
+	if c.leader == nil {
+		return 0
+	}
+	return c.leader.keeper.Anchor().TimeAt(c.now)
+}
+
 // A liaison is the goroutines that work for one director, role and list of addresses.
 type liaison struct {
 	director *failover.Director
@@ -76,7 +83,7 @@ func (s *server) keepLiaison(ctx context.Context, group *sync.WaitGroup) {
 		})
 	}
 	if m.Standby.Role == clustermap.Follows {
-		watch := &sourceWatch{server: s, tell: tell, yields: make(chan struct{}, 1)}
+		watch := &sourceWatch{server: s, tell: tell, began: m.Standby, yields: make(chan struct{}, 1)}
 		group.Go(func() { watch.watchMap(ctx, m.Standby.Seeds) })
 		group.Go(func() { watch.takeCuts(ctx) })
 	}
@@ -110,33 +117,44 @@ func sleepFor(ctx context.Context, length time.Duration, wake <-chan struct{}) {
 	}
 }
 
-// A sourceWatch takes cuts apart from the map, so that they go on while the source's controllers are down.
+// A sourceWatch takes cuts apart from its visits to the source's controllers, so that they go on while those are down.
 type sourceWatch struct {
 	server *server
 	tell   func(func(*failover.Director))
-	latest atomic.Pointer[clustermap.Map]
+	// began has where the source's nodes were when the watch began.
+	began  clustermap.Standby
 	yields chan struct{}
+
+	mutex sync.Mutex
+	// latest is the source's newest map, whether its controllers or a node sent that, and summary is made from it.
+	latest  *clustermap.Map
+	summary *failover.SourceMap
 }
 
-func (w *sourceWatch) watchMap(ctx context.Context, seeds []string) {
-	var source *failover.SourceMap
-	w.server.visitPeer(ctx, seeds, nil, func(m *clustermap.Map, err error) {
-		if err != nil {
-			w.tell(func(d *failover.Director) { d.HearSource(nil, err) })
-			return
-		}
-		before := w.latest.Load()
-		if m != before {
-			source = failover.SourceMapOf(m)
-		}
-		heard := source
-		w.tell(func(d *failover.Director) { d.HearSource(heard, nil) })
-		if w.latest.Store(m); before == nil || before.Standby.Changed != m.Standby.Changed {
+// note takes a map of the source's, if there is one, and returns the newest.
+func (w *sourceWatch) note(m *clustermap.Map) (*clustermap.Map, *failover.SourceMap) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if before := w.latest; m != nil && (before == nil || !before.History().Contains(m.Stamp())) {
+		if w.latest, w.summary = m, failover.SourceMapOf(m); before == nil || before.Standby.Changed != m.Standby.Changed {
 			select {
 			case w.yields <- struct{}{}:
 			default:
 			}
 		}
+	}
+	return w.latest, w.summary
+}
+
+func (w *sourceWatch) watchMap(ctx context.Context, seeds []string) {
+	w.server.visitPeer(ctx, seeds, nil, func(m *clustermap.Map, err error) {
+		if err == nil {
+			w.note(m)
+		}
+		w.tell(func(d *failover.Director) {
+			_, source := w.note(nil) // only now, or it could follow a newer one that has come with a cut
+			d.HearSource(source, err)
+		})
 	})
 }
 
@@ -148,34 +166,46 @@ func (w *sourceWatch) takeCuts(ctx context.Context) {
 			_ = link.Close()
 		}
 	}()
-	for pause := cutInterval; ctx.Err() == nil; sleepFor(ctx, pause, w.yields) {
-		m, began := w.latest.Load(), time.Now()
-		if m == nil {
-			continue
-		}
-		cut, err := w.askForCut(ctx, m, &link)
-		w.tell(func(d *failover.Director) { d.HearCut(cut, err) })
-		switch {
-		case m.Standby.Role == clustermap.Yielding && (err != nil || cut.Yield != m.Standby.Changed):
-			pause = hurriedCutInterval
+	for ctx.Err() == nil {
+		began := time.Now()
+		cut, err := w.askForCut(ctx, &link)
+		w.tell(func(d *failover.Director) {
+			_, source := w.note(nil)
+			now := w.server.core.Time()
+			d.HearCut(cut, source, control.Period{From: now - time.Since(began).Milliseconds(), To: now}, err)
+		})
+		switch m, _ := w.note(nil); {
+		case m != nil && m.Standby.Role == clustermap.Yielding && (err != nil || cut.Yield != m.Standby.Changed):
+			sleepFor(ctx, hurriedCutInterval, w.yields)
 		case err != nil:
-			pause = peerPollInterval
+			sleepFor(ctx, peerPollInterval, w.yields)
 		default:
-			pause = cutInterval - time.Since(began)
+			sleepFor(ctx, cutInterval-time.Since(began), w.yields)
 		}
 	}
 }
 
-func (w *sourceWatch) askForCut(ctx context.Context, m *clustermap.Map, link **peer.Conn) (*clustermap.Cut, error) {
+func (w *sourceWatch) askForCut(ctx context.Context, link **peer.Conn) (*clustermap.Cut, error) {
 	ctx, cancel := context.WithTimeout(ctx, cutTimeout)
 	defer cancel()
+	request, addresses := control.CutRequest{WantsMap: true}, []string(nil)
+	if m, _ := w.note(nil); m != nil {
+		request.Map, request.Has = m.Version, m.Stamp()
+		for _, node := range m.Nodes {
+			if !node.Down && !node.Removed && !node.Stopping {
+				addresses = append(addresses, node.PeerAddr)
+			}
+		}
+	} else if known := w.began.Source; known != nil { // its controllers are down, or have moved
+		request.Map, addresses = known.Layout.Version, known.PeerAddrs
+	}
 	var err error
 	if *link == nil {
-		if *link, err = w.dialAnyNode(ctx, m); err != nil {
+		if *link, err = w.dialAny(ctx, addresses, request.Has); err != nil {
 			return nil, err
 		}
 	}
-	reply, err := exchangeCut(ctx, *link, control.CutRequest{Map: m.Version})
+	reply, err := exchangeCut(ctx, *link, request)
 	switch {
 	case err != nil:
 		_ = (*link).Close()
@@ -183,20 +213,24 @@ func (w *sourceWatch) askForCut(ctx context.Context, m *clustermap.Map, link **p
 		return nil, fmt.Errorf("ask a node of the source for a cut: %w", err)
 	case reply.Cut == nil:
 		return nil, errors.New("the source has no cut: " + reply.Error)
+	case reply.Map != nil:
+		m, err := new(clustermap.Map).Apply(reply.Map)
+		if err != nil {
+			return nil, fmt.Errorf("the source's map: %w", err)
+		}
+		w.note(m)
 	}
 	return reply.Cut, nil
 }
 
-func (w *sourceWatch) dialAnyNode(ctx context.Context, m *clustermap.Map) (*peer.Conn, error) {
-	nodes := slices.DeleteFunc(slices.Clone(m.Nodes), func(node *clustermap.Node) bool { return node.Down || node.Removed || node.Stopping })
-	if len(nodes) == 0 {
-		return nil, errors.New("no node of the source is up")
+func (w *sourceWatch) dialAny(ctx context.Context, addresses []string, stamp clustermap.Stamp) (*peer.Conn, error) {
+	if len(addresses) == 0 {
+		return nil, errors.New("no node of the source is known to be up")
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	stamp := m.Stamp()
-	return peer.Dial(ctx, nodes[rand.N(len(nodes))].PeerAddr, w.server.config.Credentials, peer.Hello{
-		Purpose: control.CutPurpose, Cluster: fmt.Sprintf("%016x", uint64(m.Cluster)), Sender: "a standby", Era: uint64(stamp.Era), Version: uint64(stamp.Version),
+	return peer.Dial(ctx, addresses[rand.N(len(addresses))], w.server.config.Credentials, peer.Hello{
+		Purpose: control.CutPurpose, Cluster: fmt.Sprintf("%016x", uint64(w.began.Peer)), Sender: "a standby", Era: uint64(stamp.Era), Version: uint64(stamp.Version),
 	})
 }
 

@@ -1,6 +1,6 @@
 // Package failover decides who holds and leads each partition. It has no I/O,
 // clock or goroutines. docs/failover.md gives the outline, and the
-// rules that comments cite, R1 to R19 and S1 to S5, are below.
+// rules that comments cite, R1 to R19 and S1 to S7, are below.
 //
 // [State] is what the controllers replicate: [State.Apply] takes a [Command] and
 // enforces every rule that safety rests on. [Director] lives only on their
@@ -98,6 +98,8 @@
 // has been down for --repair-after and has no replica left. By R18 two machines would know of its return, so it is not counted
 // while only one other is missing. The last case does not apply if any machine's marks show a forced recovery that the map lacks.
 //
+// A standby's partition is also released once a majority of its replicas hold a new instant.
+//
 // Controllers that are rolled back with their memory found no group. So a leader also holds every partition if it has slept: its
 // clock, or the cluster's time at a node, has jumped by 5 s.
 //
@@ -131,6 +133,11 @@
 //     it, a long cut of the link would leave none.
 //   - S5: Promotion starts a generation above the source's. Each replica cuts its log back to the instant, and only a log that
 //     ends there, or in that generation, may lead. Without it, half a block could survive.
+//   - S6: A cut comes with a map of the source's that is as new as any primary's, and the standby's own time is noted with it. It
+//     becomes the instant only with those settings, or later ones. Without it, a promotion could bring back a deleted user, or
+//     age keys by the difference of the two clusters' clocks.
+//   - S7: A cluster that turns to a successor discards each partition whose generation that one may have used too. A standby
+//     stops if a log of its source gets shorter within a generation. Without it, one position could name two entries.
 //
 // In a switch the source yields, the standby takes its last cut as the instant, the source begins to follow, and only then is the
 // standby promoted. So the two never both serve.

@@ -19,6 +19,9 @@ type StandbyNews struct {
 	Upkeep  []Upkeep        `cbor:",omitempty"`
 	// Told is an old source that now knows of its replacement.
 	Told clustermap.ClusterID `cbor:",omitempty"`
+	// WentBack is as [clustermap.Source] has it. Archived says that a promoted cluster has got an archive. Both need Level7.
+	WentBack bool `cbor:",omitempty"`
+	Archived bool `cbor:",omitempty"`
 }
 
 // Upkeep does for one partition what its leader would.
@@ -38,7 +41,15 @@ func (e *edit) noteStandbyNews(news *StandbyNews) {
 		standby := e.changeStandby()
 		standby.Untold = without(standby.Untold, news.Told)
 	}
+	if news.Archived {
+		e.changeStandby().Promotion.LacksArchive = false
+	}
 	if e.Map.Standby.Role != clustermap.Follows {
+		return
+	}
+	if news.WentBack {
+		source := *e.Map.Standby.Source
+		source.WentBack, e.changeStandby().Source = true, &source
 		return
 	}
 	if news.Source != nil {

@@ -2,7 +2,10 @@ package failover
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"math/bits"
+	"reflect"
 	"slices"
 	"time"
 
@@ -31,12 +34,16 @@ type standbyWatch struct {
 	taken uint
 	// notices has the outcome of the last one to each old source.
 	notices map[clustermap.ClusterID]error
-	// These are why the last attempts failed, if they did.
-	sourceErr, cutErr error
+	// advanced says that one of them has become the instant, and wentBack that one has shown the source to have lost entries.
+	advanced, wentBack bool
+	// refusal is why nothing is taken from the source, and the others are why the last attempts failed.
+	refusal, sourceErr, cutErr error
 }
 
 type pendingCut struct {
 	*clustermap.Cut
+	// source has the settings that go with it (S6).
+	source *SourceMap
 	number uint
 	// lacking is the partition that was last found to lack it.
 	lacking int
@@ -57,29 +64,62 @@ func (d *Director) standbyWatch() *standbyWatch {
 	return &d.standby
 }
 
-// HearSource takes the source's map, or why it could not be had.
+// HearSource takes the source's map, or why its controllers could not be asked.
 func (d *Director) HearSource(source *SourceMap, err error) {
 	w := d.standbyWatch()
-	if w.sourceErr = err; err != nil {
-		return
+	if w.sourceErr = nil; err != nil {
+		w.sourceErr = fmt.Errorf("the source's controllers can't be asked: %w", err)
+	} else {
+		d.accept(source)
 	}
-	if w.source, w.sourceErr = source, CheckSource(d.state.Map, source); w.sourceErr != nil {
+}
+
+func (d *Director) accept(source *SourceMap) bool {
+	w := &d.standby
+	if w.source, w.refusal = source, CheckSource(d.state.Map, source); w.refusal != nil {
 		w.source = nil
 	}
 	d.nextReview = time.Time{}
+	return w.refusal == nil
 }
 
-// HearCut takes the source's newest cut, or why there is none. It ignores one until the source's map has been accepted.
-func (d *Director) HearCut(cut *clustermap.Cut, err error) {
-	w := d.standbyWatch()
-	if w.cutErr = err; err != nil || w.source == nil || len(cut.Ends) != len(d.partitions) {
+// HearCut takes the source's newest cut, or why there is none. source is a map from no earlier than the cut (S6),
+// and during is when that was asked for and heard, by this cluster's time. It ends at zero if that is not known.
+func (d *Director) HearCut(cut *clustermap.Cut, source *SourceMap, during control.Period, err error) {
+	w, m := d.standbyWatch(), d.state.Map
+	if w.cutErr = err; err != nil || source == nil || !d.accept(source) || len(cut.Ends) != len(d.partitions) {
 		return
 	}
+	if m.Level >= clustermap.Level7 && hasLostEntries(m.Standby.Instant, cut) {
+		w.wentBack = true
+		return
+	}
+	dated := *cut
+	if source.Settings.Level < clustermap.Level7 { // a node of release 0.5 does not say
+		dated.Stepped = source.Routes.Clock.Stepped
+	}
+	if last := m.Standby.Instant; during.To != 0 {
+		dated.Taken = min(max(cut.Time, during.From), during.To) - m.Clock.Stepped
+	} else if last != nil && last.Taken != 0 { // as much time has passed here as there
+		dated.Taken = last.Taken + (dated.Time - dated.Stepped) - (last.Time - last.Stepped)
+	}
 	w.taken++
-	w.cuts = slices.DeleteFunc(append(w.cuts, pendingCut{Cut: cut, number: w.taken}), func(old pendingCut) bool {
+	w.cuts = slices.DeleteFunc(append(w.cuts, pendingCut{Cut: dated.At(m.Level), source: source, number: w.taken}), func(old pendingCut) bool {
 		return (w.taken-old.number)>>bits.TrailingZeros(old.number) >= denseCuts
 	})
-	d.nextReview = time.Time{}
+}
+
+// hasLostEntries reports whether a later cut has a shorter log than the instant. Within a generation, nothing that has committed is ever given up.
+func hasLostEntries(instant, cut *clustermap.Cut) bool {
+	if instant == nil || cut.Time <= instant.Time {
+		return false
+	}
+	for p, end := range cut.Ends {
+		if held := instant.Ends[p]; end.Epoch.Generation() == held.Epoch.Generation() && end.Seq < held.Seq {
+			return true
+		}
+	}
+	return false
 }
 
 // HearNotice takes the outcome of giving [Notice] to an old source.
@@ -94,7 +134,7 @@ func (d *Director) PeerTrouble() string {
 			return err.Error()
 		}
 	}
-	if err := cmp.Or(d.standbyWatch().sourceErr, d.standby.cutErr); err != nil {
+	if err := cmp.Or(d.standbyWatch().refusal, d.standby.sourceErr, d.standby.cutErr); err != nil {
 		return err.Error()
 	}
 	return ""
@@ -175,33 +215,55 @@ func (d *Director) reviewStandby() *StandbyNews {
 			news.Told = old.Cluster
 		}
 	}
-	if m.Standby.Role == clustermap.Follows {
-		if w.source != nil && (m.Standby.Source == nil || w.source.Routes.Version > m.Standby.Source.Version) && CheckSource(m, w.source) == nil {
-			news.Source = w.source
-		}
-		if news.Instant = d.nextInstant(); news.Instant == nil {
+	news.Archived = m.Standby.Promotion.LacksArchive && m.Standby.Role.ServesClients() && d.hasCurrentArchive()
+	if m.Standby.Role == clustermap.Follows && !hasStopped(m) {
+		news.WentBack, news.Source = w.wentBack && m.Standby.Source != nil, w.source
+		if cut := d.nextInstant(); cut != nil {
+			news.Instant, news.Source, instant = cut.Cut, cmp.Or(w.source, cut.source), cut.Cut
+		} else {
 			news.Horizon = d.nextHorizon()
 		}
-		instant = cmp.Or(news.Instant, instant)
+		if news.Source != nil && !isWorthAdopting(m, news.Source) {
+			news.Source = nil
+		}
 	}
 	for _, p := range m.Partitions {
 		if u := d.upkeep(p, instant); u.InSync != nil || len(u.Discard)+len(u.Discarded) > 0 {
 			news.Upkeep = append(news.Upkeep, u)
 		}
 	}
-	if news.Source == nil && news.Instant == nil && news.Horizon == nil && news.Upkeep == nil && news.Told == 0 {
+	if reflect.ValueOf(news).IsZero() {
 		return nil
 	}
 	return new(news)
 }
 
+func (d *Director) hasCurrentArchive() bool {
+	isCurrent := func(a control.ArchiveReport) bool { return a.Restorable.To != 0 && a.Lag < control.WorryingArchiveLag }
+	for i := range d.nodes {
+		if usage := d.nodes[i].usage; usage != nil && !d.silent(clustermap.NodeID(i+1)) && slices.ContainsFunc(usage.Archives, isCurrent) {
+			return true
+		}
+	}
+	return false
+}
+
+// isRefreshed reports whether a majority of a Following partition's replicas have shown, in this era, that they hold a cut that this
+// leader has heard. The source then still has the cluster's data, so no map that the controllers may have forgotten matters (R15).
+func (d *Director) isRefreshed(p *clustermap.Partition) bool {
+	instant := d.state.Map.Standby.Instant
+	return d.standbyWatch().advanced && instant != nil &&
+		d.machinesWhere(p, func(h *holder) bool { return d.followsThisEra(h.from.Node) && h.keepsUp(instant) }) >= p.Majority()
+}
+
 // nextInstant returns the newest cut that a majority of each partition's replicas holds (S3), and drops it and the older ones.
-func (d *Director) nextInstant() *clustermap.Cut {
+func (d *Director) nextInstant() *pendingCut {
 	w := &d.standby
 	for i := len(w.cuts) - 1; i >= 0; i-- {
-		if cut := w.cuts[i].Cut; d.isHeld(&w.cuts[i]) && isOnward(d.state.Map, cut.Ends) {
-			w.cuts = slices.Delete(w.cuts, 0, i+1)
-			return cut
+		if d.isHeld(&w.cuts[i]) && isOnward(d.state.Map, w.cuts[i].Ends) {
+			cut := w.cuts[i]
+			w.cuts, w.advanced = slices.Delete(w.cuts, 0, i+1), true
+			return &cut
 		}
 	}
 	return nil
@@ -258,7 +320,7 @@ func (d *Director) upkeep(p *clustermap.Partition, instant *clustermap.Cut) Upke
 	set, target := d.keepingUp(p, instant), d.state.Goals[p.ID].Target
 	if u.Arrived = p.Moving() && d.hasArrived(p, set, instant); u.Arrived {
 		set = slices.DeleteFunc(set, func(member clustermap.Member) bool { return !slices.Contains(target, member.Node) })
-	} else {
+	} else if !hasStopped(d.state.Map) && !errors.Is(d.standby.refusal, errSourceWentBack) { // its copies may be the only good ones
 		u.Discard = d.nextToDiscard(p, instant)
 	}
 	if len(set) > 0 && (u.Arrived || !slices.Equal(set, p.InSync) || d.state.quorumWith(p, set) != p.Quorum()) {

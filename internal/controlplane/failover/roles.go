@@ -1,7 +1,6 @@
 package failover
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -65,13 +64,17 @@ type Succession struct {
 type Forget struct {
 	// Began is that of the role for which the order is meant.
 	Began clustermap.Version
+	// AcceptsLoss lets a standby that has no instant go on from what its replicas hold.
+	AcceptsLoss bool `cbor:",omitempty"`
 }
 
 // Refusals that a command may meet before it gives its order.
 var (
 	ErrStandbyNeedsLevel = errors.New("a standby needs feature level 6 in both clusters; finish the upgrade first")
 	ErrNoInstant         = errors.New("the standby has no instant to go on from yet; `tallow status` shows what it waits for")
-	ErrRoleChanged       = errors.New("the cluster's role has changed meanwhile; see `tallow status`")
+	ErrNotOneInstant     = errors.New("the cluster has no instant, so its replicas may hold parts of different moments, or nothing; nothing has changed; " +
+		"let it catch up, or give --accept-data-loss to serve what is left of each partition")
+	ErrRoleChanged = errors.New("the cluster's role has changed meanwhile; see `tallow status`")
 )
 
 // ErrRival is an old source's answer to a cluster that claims its place, when that has gone to another, or it has taken it back.
@@ -172,6 +175,8 @@ func DroppedByFollowing(m *clustermap.Map, source *SourceMap) string {
 		if source.hasGoneBack(own.Source) {
 			return "the writes up to " + control.FormatInstant(own.Instant.Time) + " that its source has lost by going back to old folders"
 		}
+	case hasPulledRivalGeneration(m, source):
+		return "its whole copy, since the old source has been recovered or restored unknown to the promoted cluster"
 	case !theirs.Promotion.Switched && own.Instant.Time > theirs.Promotion.Instant:
 		return "the old source's writes from " + promotedTo + " to " + control.FormatInstant(own.Instant.Time) + ", which the promoted cluster lacks"
 	}
@@ -198,15 +203,44 @@ func (e *edit) follow(order *Follow) error {
 	}
 	own := e.Map.Standby
 	isRepeat := own.Role == clustermap.Follows && own.Peer == order.Source.Settings.Cluster
-	if startsOver := mustBeEmpty || isRepeat && order.Source.hasGoneBack(own.Source); startsOver || !isRepeat {
-		e.beginFollowing(order.Source.Settings.Cluster)
-		if startsOver {
+	if startsOver := mustBeEmpty || isRepeat && order.Source.hasGoneBack(own.Source) || hasPulledRivalGeneration(e.Map, order.Source); startsOver || !isRepeat {
+		rivals := RivalPartitions(e.Map, order.Source)
+		if e.beginFollowing(order.Source.Settings.Cluster); startsOver {
 			e.discardAll()
+		} else {
+			each(rivals, e.discardPartition)
 		}
 	}
 	e.changeStandby().Seeds = order.Seeds
 	e.adopt(order.Source)
 	return nil
+}
+
+// Positions compare only within one history (S7). A promotion and a forced recovery each take the next generation, and two
+// clusters that know nothing of each other take the same one.
+
+// RivalPartitions returns those of an old source that may be in a generation which its successor has used for another history.
+func RivalPartitions(m *clustermap.Map, successor *SourceMap) (rivals []clustermap.PartitionID) {
+	if m.Level < clustermap.Level7 || m.Standby.Role == clustermap.Follows {
+		return nil
+	}
+	shared := m.Standby.Promotion.Generation // in which it began to serve
+	if theirs := successor.Settings.Standby; theirs.Peer == m.Cluster {
+		shared = theirs.Promotion.Generation - 1
+	}
+	for _, p := range m.Partitions {
+		if p.Epoch.Generation() > shared {
+			rivals = append(rivals, p.ID)
+		}
+	}
+	return rivals
+}
+
+// hasPulledRivalGeneration reports whether a standby may have entries of such a partition, as it turns to the successor.
+func hasPulledRivalGeneration(m *clustermap.Map, successor *SourceMap) bool {
+	own := &m.Standby
+	return m.Level >= clustermap.Level7 && own.Role == clustermap.Follows && own.Peer != successor.Settings.Cluster &&
+		own.Source != nil && own.Source.Generation >= successor.Settings.Standby.Promotion.Generation
 }
 
 // beginFollowing ends every epoch. It keeps the logs, and the instant if there is one.
@@ -229,9 +263,13 @@ func (e *edit) discardAll() {
 	standby := e.changeStandby()
 	standby.Emptied, standby.Instant, standby.Horizon = standby.Changed, nil, nil
 	for _, p := range e.Map.Partitions {
-		for _, replica := range p.Replicas {
-			e.setDiscard(p.ID, replica.Node, !broken.Rule("S2 a standby keeps its own entries"))
-		}
+		e.discardPartition(p.ID)
+	}
+}
+
+func (e *edit) discardPartition(id clustermap.PartitionID) {
+	for _, replica := range e.Map.Partitions[id].Replicas {
+		e.setDiscard(id, replica.Node, !broken.Rule("S2 a standby keeps its own entries"))
 	}
 }
 
@@ -266,8 +304,9 @@ func (e *edit) handOverCluster(order *Follow) error {
 		return errors.New("a partition of the source has failed over since its last cut")
 	}
 	e.beginFollowing(order.Source.Settings.Cluster)
-	standby := e.changeStandby()
-	standby.Instant, standby.Seeds = order.Last, order.Seeds
+	standby, last := e.changeStandby(), *order.Last
+	last.Taken = last.Time - e.Map.Clock.Stepped // it is dated by this cluster's time
+	standby.Instant, standby.Seeds = last.At(e.Map.Level), order.Seeds
 	standby.Term++
 	return nil
 }
@@ -300,99 +339,6 @@ func (e *edit) replace(order *Succession) error {
 	for _, p := range e.Map.Partitions {
 		e.fence(p.ID, 0, control.Replaced) // so that a primary that has not heard is deposed
 	}
-	return nil
-}
-
-func (e *edit) promote(order *Promote, unixSeconds int64) error {
-	switch own := e.Map.Standby; {
-	case own.Role.ServesClients() && own.Began > order.Began && own.Peer != 0:
-		return nil
-	case own.Role != clustermap.Follows || own.Began != order.Began:
-		return ErrRoleChanged
-	case own.Instant == nil:
-		return ErrNoInstant
-	case order.Yield != 0 && own.Instant.Yield != order.Yield:
-		return errors.New("the instant is not the source's last")
-	}
-	if err := e.goOnFromInstant(unixSeconds); err != nil {
-		return err
-	}
-	standby := e.changeStandby()
-	if standby.Promotion.Switched = order.Yield != 0; order.Yield == 0 {
-		standby.Untold = append(without(standby.Untold, standby.Peer), clustermap.Predecessor{Cluster: standby.Peer, Seeds: standby.Seeds, Heir: e.Map.Cluster})
-	}
-	standby.Seeds = nil
-	return nil
-}
-
-// goOnFromInstant is a forced recovery of every partition, with the instant as its floor (S5).
-func (e *edit) goOnFromInstant(unixSeconds int64) error {
-	source := cmp.Or(e.Map.Standby.Source, &clustermap.Source{Clock: e.Map.LoggedClock(), Hold: e.Map.ResendHold()}) // it has just handed over, and its data is its own
-	generation := max(source.Generation, e.Map.Generation()) + 1
-	if generation > clustermap.MaxGeneration {
-		return fmt.Errorf("generation %d is above the last one, %d", generation, clustermap.MaxGeneration)
-	}
-	standby := e.takeRole(clustermap.Promoting)
-	standby.Term++
-	standby.Promotion = clustermap.Promotion{Instant: standby.Instant.Time, At: unixSeconds * 1000, Generation: generation, Stepped: source.Clock.Stepped - e.Map.Clock.Stepped}
-	if standby.Instant.Time < source.Hold.Until {
-		standby.Promotion.Earlier = source.Hold
-	}
-	standby.Source, standby.Horizon = nil, nil
-	dated := date(unixSeconds)
-	for i, end := range standby.Instant.Ends {
-		id := clustermap.PartitionID(i)
-		e.seal(id, clustermap.Epoch(generation)<<32|clustermap.Epoch(dated+1), Failover{Floor: &end})
-		e.changePartition(id).Dated = dated
-	}
-	return nil
-}
-
-// promotedFrom returns the entry after which a partition goes on, while a promotion is under way and nobody has forced it further.
-func promotedFrom(m *clustermap.Map, p *clustermap.Partition) (instant clustermap.Position, promoted bool) {
-	if m.Standby.Role != clustermap.Promoting || p.Epoch.Generation() != m.Standby.Promotion.Generation {
-		return instant, false
-	}
-	return m.Standby.Instant.Ends[p.ID], true
-}
-
-// usableEnd counts a log as empty if it runs past the instant in the source's history, since it could not be cut back (S5).
-func usableEnd(m *clustermap.Map, p *clustermap.Partition, end clustermap.Position) clustermap.Position {
-	if instant, promoted := promotedFrom(m, p); promoted && instant.Less(end) && end.Epoch.Generation() < p.Epoch.Generation() &&
-		!broken.Rule("S5 a log that runs past the instant may lead") {
-		return clustermap.Position{}
-	}
-	return end
-}
-
-func (e *edit) endPromotion() {
-	if e.Map.Standby.Role == clustermap.Promoting && len(e.Failovers) == 0 {
-		e.takeRole(clustermap.Serves).Instant = nil
-	}
-}
-
-// forget deletes nothing that could be used. A standby goes on from its instant, or starts empty if it has none.
-func (e *edit) forget(order *Forget, unixSeconds int64) error {
-	own := e.Map.Standby
-	var untold []clustermap.Predecessor
-	switch {
-	case own.Peer == 0 && (len(own.Untold) == 0 || own.Began != order.Began):
-		return nil
-	case own.Began != order.Began:
-		return ErrRoleChanged
-	case own.Role == clustermap.Follows:
-		if own.Instant == nil {
-			e.discardAll()
-			e.changeStandby().Instant = &clustermap.Cut{Ends: make(clustermap.Ends, len(e.Map.Partitions))}
-		}
-		if err := e.goOnFromInstant(unixSeconds); err != nil {
-			return err
-		}
-	case !own.Role.ServesClients():
-		untold = e.takeRole(clustermap.Serves).Untold // it forgets only its successor
-	}
-	standby := e.changeStandby()
-	standby.Peer, standby.Seeds, standby.Untold = 0, nil, untold
 	return nil
 }
 

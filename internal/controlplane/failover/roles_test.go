@@ -13,7 +13,7 @@ import (
 func newRegion(t *testing.T, id clustermap.ClusterID) *script {
 	s := newScript(t)
 	s.state.Map.Cluster = id
-	s.apply(&Command{Level: clustermap.Level6, Founding: &Founding{Era: clustermap.EraID(id)}})
+	s.apply(&Command{Level: clustermap.NewestLevel, Founding: &Founding{Era: clustermap.EraID(id)}})
 	return s
 }
 
@@ -87,12 +87,11 @@ func syncedTo(seq clustermap.Seq) control.Holding {
 
 func (s *script) hearCut(source *script, seq clustermap.Seq) {
 	end := clustermap.Position{Epoch: 1, Seq: seq}
-	cut := &clustermap.Cut{Time: int64(seq), Ends: clustermap.Ends{end, end}}
+	cut := &clustermap.Cut{Time: int64(seq), Ends: clustermap.Ends{end, end}, Stepped: source.state.Map.LoggedClock().Stepped}
 	if source.standby().Role == clustermap.Yielding {
 		cut.Yield = source.standby().Changed
 	}
-	s.director.HearSource(SourceMapOf(source.state.Map), nil)
-	s.director.HearCut(cut, nil)
+	s.director.HearCut(cut, SourceMapOf(source.state.Map), control.Period{From: cut.Time, To: cut.Time}, nil)
 	s.settle()
 }
 

@@ -41,11 +41,16 @@ func SourceMapOf(m *clustermap.Map) *SourceMap {
 	return &SourceMap{Settings: settings, Routes: routes}
 }
 
-// hasGoneBack reports whether the source lacks a map that the standby has followed. Its positions may then name other entries.
+// hasGoneBack reports whether the source lacks a map or an entry that the standby has followed. Its positions may then name other entries.
 func (s *SourceMap) hasGoneBack(followed *clustermap.Source) bool {
 	history := clustermap.History{Cluster: s.Settings.Cluster, Version: s.Settings.To, Eras: s.Settings.Eras}
-	return followed != nil && !history.Contains(followed.Layout)
+	return followed != nil && (followed.WentBack || !history.Contains(followed.Layout))
 }
+
+// hasStopped reports whether a standby keeps its instant until an operator decides, since its source has lost entries.
+func hasStopped(m *clustermap.Map) bool { return m.Standby.Source != nil && m.Standby.Source.WentBack }
+
+var errSourceWentBack = errors.New("the source has gone back to old folders; promote this cluster, or run `tallow standby follow --accept-data-loss` to copy everything anew")
 
 var errSourceIsNewer = errors.New("the source has a higher feature level; upgrade the standby first")
 
@@ -62,20 +67,27 @@ func CheckSource(m *clustermap.Map, source *SourceMap) error {
 	case source.Settings.Level > m.Level:
 		return errSourceIsNewer
 	case source.hasGoneBack(m.Standby.Source):
-		return errors.New("the source has gone back to old folders; promote this cluster, or run `tallow standby follow --accept-data-loss` to copy everything anew")
+		return errSourceWentBack
 	case theirs.Role == clustermap.Follows:
 		return errors.New("the source is a standby too; if a switch was interrupted, run its `tallow standby promote` again")
 	}
 	return nil
 }
 
+func isWorthAdopting(m *clustermap.Map, source *SourceMap) bool {
+	return CheckSource(m, source) == nil && (m.Standby.Source == nil || m.Standby.Source.Version < source.Routes.Version)
+}
+
 // adopt takes over the source's routes, and the settings that its clients rely on. Nodes, copies and the home stay the standby's own.
 func (e *edit) adopt(source *SourceMap) {
-	if CheckSource(e.Map, source) != nil || e.Map.Standby.Source != nil && e.Map.Standby.Source.Version >= source.Routes.Version {
+	if !isWorthAdopting(e.Map, source) {
 		return
 	}
 	standby, settings := e.changeStandby(), source.Settings
 	standby.Source, standby.Term, standby.Untold = source.Routes, settings.Standby.Term, without(settings.Standby.Untold, e.Map.Cluster)
+	if e.Map.Level >= clustermap.Level7 && len(settings.Controllers) > 0 {
+		standby.Seeds = settings.Controllers
+	}
 	e.Map.IDRetention, e.Map.Events, e.Map.Hot = settings.IDRetention, settings.Events, withoutEdges(settings.Hot)
 	if own, users := e.Map.Users, *settings.Users; !bytes.Equal(own.Table, users.Table) || own.OwnPassword != users.OwnPassword {
 		users.Changed = own.Changed

@@ -156,9 +156,12 @@ type Reply struct {
 	Ends []clustermap.LogPosition
 }
 
-// NamesPops is the Number of a reply to VerbRelease whose Reason names the open pops that may have been delivered by the cut's instant.
+// NamesPops is set in the Number of a reply to VerbRelease whose Reason names the open pops that may have been delivered by the cut's instant.
 // It needs clustermap.Level6.
 const NamesPops = 1
+
+// MapShift is by how many bits the rest of that Number is shifted. From clustermap.Level7 on it is the version of the node's map.
+const MapShift = 1
 
 // NameOfPop returns the word for a pop in such a reply, or with a nil lock that for all of a partition's. Archives store these.
 func NameOfPop(p clustermap.PartitionID, lock *twophase.Lock) string {

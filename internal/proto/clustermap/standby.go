@@ -50,7 +50,7 @@ func IsForAnotherCluster(refusal string) bool {
 }
 
 // Standby is a cluster's place in a pair. It is zero below Level6, and at a source that has only ever been followed.
-// Package failover has the rules, S1 to S5.
+// Package failover has the rules, S1 to S7.
 type Standby struct {
 	// Changed is the map version that last changed this value.
 	Changed Version `cbor:"1,keyasint,omitempty"`
@@ -95,12 +95,21 @@ func (s *Standby) Limit(p PartitionID, applied Position) Position {
 	return Position{}
 }
 
-// Lag returns the age of a standby's instant at a time in Unix milliseconds, or zero if it has none.
-func (s *Standby) Lag(now int64) time.Duration {
-	if s.Role != Follows || s.Instant == nil {
+// StandbyLag returns the age of a standby's instant at its own time in Unix milliseconds, or zero if it has none.
+func (m *Map) StandbyLag(now int64) time.Duration {
+	if m.Standby.Role != Follows || m.Standby.Instant == nil {
 		return 0
 	}
-	return time.Duration(max(now-s.Instant.Time, 0)) * time.Millisecond
+	return max(time.Duration(now-m.Standby.Instant.Time)*time.Millisecond-m.StandbySkew(), 0)
+}
+
+// StandbySkew returns how far a standby's time is ahead of the one in which its instant is dated, or zero if that is not known.
+func (m *Map) StandbySkew() time.Duration {
+	instant := m.Standby.Instant
+	if m.Standby.Role != Follows || instant == nil || instant.Taken == 0 {
+		return 0
+	}
+	return time.Duration(instant.Taken+m.Clock.Stepped-instant.Time) * time.Millisecond
 }
 
 // Majority returns how many copies of a Following partition must hold an instant. It is never all of them, even while their number
@@ -131,6 +140,8 @@ type Promotion struct {
 	Stepped int64 `cbor:"9,keyasint,omitempty"`
 	// Earlier is the source's [Map.ResendHold], if that still lasted at the instant.
 	Earlier IDHold `cbor:"5,keyasint,omitzero"`
+	// LacksArchive says that the source had an archive, and that this cluster has had none since. It needs Level7.
+	LacksArchive bool `cbor:"10,keyasint,omitempty"`
 }
 
 // An IDHold stops the time by which request IDs age at a promotion's instant, until one retention after the order. However long
@@ -184,6 +195,8 @@ type Source struct {
 	Holders [][]NodeID `cbor:"3,keyasint,omitempty"`
 	// Generation is the highest of its epochs'. Replicas take nothing of a later one, so that none has any of a promotion's.
 	Generation uint32 `cbor:"8,keyasint,omitempty"`
+	// WentBack says that one of its logs has since been found shorter than at the instant. It needs Level7.
+	WentBack bool `cbor:"9,keyasint,omitempty"`
 }
 
 // A Cut is one instant of all of a cluster's partitions.
@@ -194,6 +207,23 @@ type Cut struct {
 	// Yield, if set, is the Changed of that cluster's Standby, under which it was Yielding and every primary had stopped.
 	// For as long as that value stands, no write is acknowledged after the cut.
 	Yield Version `cbor:"3,keyasint,omitempty"`
+
+	// A map has the rest from Level7 on.
+
+	// Stepped is that of the [Map.LoggedClock] by which Time was read.
+	Stepped int64 `cbor:"4,keyasint,omitempty"`
+	// Taken is the standby's own time at that moment, less its Clock's Stepped, so that no later step changes it.
+	Taken int64 `cbor:"5,keyasint,omitempty"`
+	// Archived says that the cluster had an archive, or was due one.
+	Archived bool `cbor:"6,keyasint,omitempty"`
+}
+
+// At returns as much of c as a map of some level may have.
+func (c Cut) At(level Level) *Cut {
+	if level < Level7 {
+		return &Cut{Time: c.Time, Ends: c.Ends, Yield: c.Yield}
+	}
+	return &c
 }
 
 // Ends says where the log of partition p ends, at index p.

@@ -10,6 +10,9 @@ import (
 // WorryingStandbyLag is more than a failover at its source costs a standby.
 const WorryingStandbyLag = 10 * time.Second
 
+// WorryingStandbySkew is a larger difference between two clusters' times than sound clocks have.
+const WorryingStandbySkew = 5 * time.Second
+
 // CutPurpose opens a link from a standby's controller to any node of its source. Each frame with a CutRequest gets one with a CutReply.
 const CutPurpose = "cut"
 
@@ -17,12 +20,17 @@ const CutPurpose = "cut"
 type CutRequest struct {
 	// Map is the oldest version of the map by which the node may answer.
 	Map clustermap.Version `cbor:"1,keyasint,omitempty"`
+	// WantsMap asks for the node's map, unless that is the one that Has names.
+	WantsMap bool             `cbor:"2,keyasint,omitempty"`
+	Has      clustermap.Stamp `cbor:"3,keyasint,omitzero"`
 }
 
 // CutReply has a cut, or why there is none at present. Its ends have yet to commit (C5).
 type CutReply struct {
 	Cut   *clustermap.Cut `cbor:"1,keyasint,omitempty"`
 	Error string          `cbor:"2,keyasint,omitempty"`
+	// Map, if set, is a whole one. It has every change that a primary knew of at the cut (S6). Release 0.5 sends none.
+	Map *clustermap.Delta `cbor:"3,keyasint,omitempty"`
 }
 
 // A Holding is what one replica of a standby has on its disk.

@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/repl/replica"
 )
 
@@ -94,7 +95,8 @@ func (s *source) cut() {
 		s.post(&c.process, s.upTo(40*time.Millisecond), func() {
 			if d := c.core.Director(); d != nil && c.core.Map() != nil && c.core.Map().Standby.Role == clustermap.Follows {
 				d.HearSource(s.summary(), err)
-				d.HearCut(cut, err)
+				now := c.core.Time()
+				d.HearCut(cut, s.summary(), control.Period{From: now - time.Second.Milliseconds(), To: now}, err)
 			}
 		})
 	}

@@ -21,6 +21,8 @@ type StandbyStatus struct {
 	Instant int64 `json:"instant_ms,omitempty"`
 	// Lag is the age of a standby's instant.
 	Lag time.Duration `json:"lag_ns,omitempty"`
+	// Obstacle says why a standby that has an instant could not be promoted to it as it is.
+	Obstacle string `json:"obstacle,omitempty"`
 }
 
 func (c *Cluster) standbyStatus() *StandbyStatus {
@@ -32,7 +34,7 @@ func (c *Cluster) standbyStatus() *StandbyStatus {
 	case standby.Role.ServesClients():
 		status.Instant = standby.Promotion.Instant
 	case standby.Instant != nil:
-		status.Instant, status.Lag = standby.Instant.Time, standby.Lag(c.View.Time)
+		status.Instant, status.Lag, status.Obstacle = standby.Instant.Time, c.StandbyLag(c.View.Time), c.PromotionObstacle()
 	}
 	return status
 }
@@ -48,6 +50,8 @@ func (s *StandbyStatus) Summary() string {
 		return "was one until its promotion to " + control.FormatInstant(s.Instant)
 	case s.Instant == 0:
 		return fmt.Sprintf("of %s, with no instant yet", peer)
+	case s.Obstacle != "":
+		return fmt.Sprintf("of %s, at %s, %.1f s behind, and not ready to take over", peer, control.FormatInstant(s.Instant), s.Lag.Seconds())
 	default:
 		return fmt.Sprintf("of %s, promotable to %s, %.1f s behind", peer, control.FormatInstant(s.Instant), s.Lag.Seconds())
 	}
@@ -78,9 +82,46 @@ func (c *Cluster) StandbyObstacle() string {
 	return explain(fmt.Sprintf("%d of %d partitions are being copied", len(waiting), len(c.Partitions)), c.Names(c.Lagging(waiting[0])))
 }
 
+// PromotionObstacle says why a standby's partitions would not serve after a promotion, or is empty.
+func (c *Cluster) PromotionObstacle() string {
+	if c.Standby.Role != clustermap.Follows || c.View.Halted != "" {
+		return c.View.Halted
+	}
+	for _, p := range c.Partitions {
+		if c.doubted(p) {
+			return explain("its controllers have all restarted, and it has had no instant since; start the nodes that would know of a later map "+
+				"on their own disks, or run `tallow recover` after a promotion", c.Names(c.View.Doubts[p.ID]))
+		}
+	}
+	return ""
+}
+
+// SkewTrouble says that a standby's time is far from its source's, or is empty.
+func (c *Cluster) SkewTrouble() string {
+	skew, direction := c.StandbySkew(), "ahead of"
+	if skew < 0 {
+		direction = "behind"
+	}
+	if skew.Abs() < control.WorryingStandbySkew {
+		return ""
+	}
+	return fmt.Sprintf("the standby's time is %v %s its source's; put the wrong clocks right", skew.Abs().Round(time.Second), direction)
+}
+
 func checkStandby(c *Cluster, found *control.Findings) {
-	if lag := c.Standby.Lag(c.View.Time); lag >= control.WorryingStandbyLag {
+	if lag := c.StandbyLag(c.View.Time); lag >= control.WorryingStandbyLag {
 		found.Problem("the standby is %v behind: %s", lag.Round(time.Second), c.StandbyObstacle())
+	} else if lag > 0 && c.View.PeerTrouble != "" {
+		found.Notice("%s", c.View.PeerTrouble)
+	}
+	if obstacle := c.PromotionObstacle(); obstacle != c.View.Halted {
+		found.Problem("the standby could not take over: %s", obstacle)
+	}
+	if trouble := c.SkewTrouble(); trouble != "" {
+		found.Problem("%s", trouble)
+	}
+	if c.Standby.Role.ServesClients() && c.Standby.Promotion.LacksArchive {
+		found.Problem("the old source had an archive, and this cluster has none; start `tallow archive` here, with a new folder")
 	}
 	if c.View.PeerTrouble == failover.ErrRival.Error() {
 		found.Problem("%v", failover.ErrRival)

@@ -95,7 +95,10 @@ func Archive(ctx context.Context, options ArchiveOptions) error {
 }
 
 func archiveOneHistory(ctx context.Context, options ArchiveOptions) error {
-	c, err := options.locateAndOpen(ctx)
+	if err := options.locate(); err != nil {
+		return err
+	}
+	c, err := options.openCluster(ctx)
 	if err != nil {
 		return err
 	}

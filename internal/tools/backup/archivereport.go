@@ -53,7 +53,10 @@ func (a *archiver) reportFor(m *clustermap.Map, id clustermap.NodeID) transfer.R
 
 // Forget tells the nodes that an archive has been stopped for good, so that they neither keep logs for it nor report its lag.
 func Forget(ctx context.Context, options Options) error {
-	c, err := options.locateAndOpen(ctx)
+	if err := options.locate(); err != nil {
+		return err
+	}
+	c, err := options.openInAnyRole(ctx)
 	if err != nil {
 		return err
 	}

@@ -31,15 +31,22 @@ type cluster struct {
 	known      *clustermap.Map
 }
 
+// openCluster refuses a cluster in whose place another takes the writes. Its data would pass for that of this moment.
 func (o Options) openCluster(ctx context.Context) (*cluster, error) {
+	c, err := o.openInAnyRole(ctx)
+	if err == nil && clustermap.IsForAnotherCluster(c.Map().Standby.Role.Refusal()) {
+		c.close()
+		return nil, failover.CheckServes(c.Map())
+	}
+	return c, err
+}
+
+func (o Options) openInAnyRole(ctx context.Context) (*cluster, error) {
 	c := &cluster{Options: o, controllers: admin.NewClient(o.Controllers, o.Credentials), complaints: rate.Sometimes{Interval: progressInterval}}
 	err := c.askControllers(ctx, func(ctx context.Context) (*admin.Cluster, error) {
 		found, err := c.controllers.Fetch(ctx)
 		if err != nil {
 			return nil, err
-		}
-		if found.Standby.Role == clustermap.Follows {
-			return nil, failover.CheckServes(found.Map)
 		}
 		return found, found.CheckCreated()
 	})
@@ -51,14 +58,6 @@ func (o Options) openCluster(ctx context.Context) (*cluster, error) {
 		return nil, err
 	}
 	return c, nil
-}
-
-// locateAndOpen is openCluster for a command that has yet to look at its location.
-func (o Options) locateAndOpen(ctx context.Context) (*cluster, error) {
-	if err := o.locate(); err != nil {
-		return nil, err
-	}
-	return o.openCluster(ctx)
 }
 
 func (c *cluster) close() { c.controllers.Close() }

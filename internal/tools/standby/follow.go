@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -58,7 +59,7 @@ func Follow(ctx context.Context, o Options, seeds []string, acceptLoss bool) (*a
 	if err != nil {
 		return nil, fmt.Errorf("the source at %s: %w", strings.Join(seeds, ","), err)
 	}
-	order := &failover.Follow{Source: failover.SourceMapOf(source.Map), Seeds: seeds, AcceptsLoss: acceptLoss}
+	order := &failover.Follow{Source: failover.SourceMapOf(source.Map), Seeds: source.Controllers, AcceptsLoss: acceptLoss}
 	mustBeEmpty, err := failover.CheckFollow(own.Map, order.Source)
 	if err != nil {
 		return nil, err
@@ -78,6 +79,9 @@ func Follow(ctx context.Context, o Options, seeds []string, acceptLoss bool) (*a
 		if err = give(0); err == nil && dropped != "" {
 			o.Progress("the cluster drops " + dropped)
 		}
+		if rivals := failover.RivalPartitions(own.Map, order.Source); err == nil && len(rivals) > 0 {
+			o.Progress(fmt.Sprintf("it copies %s anew, since a recovery or restore has given them a history of their own", english.Plural(len(rivals), "partition", "")))
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -89,7 +93,7 @@ func Follow(ctx context.Context, o Options, seeds []string, acceptLoss bool) (*a
 		case standby.Instant == nil || standby.Instant.Time < source.View.Time:
 			return now.StandbyObstacle(), nil
 		}
-		return "", nil
+		return now.PromotionObstacle(), nil
 	})
 }
 
@@ -108,8 +112,8 @@ func checkMemory(own, source *clustermap.Map) error {
 	return nil
 }
 
-// Forget has the cluster serve on its own, and returns the role that it had.
-func Forget(ctx context.Context, o Options) (was clustermap.Standby, err error) {
+// Forget has the cluster serve on its own, and returns the role that it had. A standby without an instant needs acceptLoss.
+func Forget(ctx context.Context, o Options, acceptLoss bool) (was clustermap.Standby, err error) {
 	client := admin.NewClient(o.Controllers, o.Credentials)
 	defer client.Close()
 	own, err := fetch(ctx, client)
@@ -119,7 +123,10 @@ func Forget(ctx context.Context, o Options) (was clustermap.Standby, err error) 
 	if own.Standby.Changed == 0 {
 		return was, errors.New("the cluster is no standby, and knows of none; give the standby's --controllers")
 	}
-	if _, err := submit(ctx, client, failover.StandbyOrder{Forget: &failover.Forget{Began: own.Standby.Began}}); err != nil {
+	if own.Standby.Role == clustermap.Follows && own.Standby.Instant == nil && own.Level < clustermap.Level7 {
+		return was, errors.New("the cluster has no instant, and below feature level 7 it would be emptied; nothing has changed; let it catch up, or finish its upgrade")
+	}
+	if _, err := submit(ctx, client, failover.StandbyOrder{Forget: &failover.Forget{Began: own.Standby.Began, AcceptsLoss: acceptLoss}}); err != nil {
 		return was, err
 	}
 	_, err = awaitServing(ctx, client, o.Progress)

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,6 +90,9 @@ func (s *switchover) takeOver(ctx context.Context) (clustermap.Version, error) {
 			return 0, err
 		}
 	}
+	if trouble := s.own.SkewTrouble(); trouble != "" && !s.acceptsLoss { // clients date their request IDs by their own clocks
+		return 0, errors.New(trouble)
+	}
 	s.mayHaveStopped = true
 	yield := &failover.Succession{Source: own.Peer, Successor: s.own.Cluster, Seeds: s.own.Controllers, Basis: source.Standby.Changed}
 	if source, err = s.order(ctx, failover.StandbyOrder{Yield: yield}); err != nil {
@@ -106,7 +110,10 @@ func (s *switchover) takeOver(ctx context.Context) (clustermap.Version, error) {
 func (s *switchover) handOver(ctx context.Context, yield clustermap.Version) error {
 	var refusedAt int64
 	for deadline := time.Now().Add(s.patience); ; refusedAt = s.own.Standby.Instant.Time {
-		if err := s.await(ctx, "for the source's last writes", func(instant *clustermap.Cut) bool { return instant.Yield == yield && instant.Time > refusedAt }); err != nil {
+		if err := s.await(ctx, "for the source's last writes", func(instant *clustermap.Cut) bool {
+			settings := s.own.Standby.Source // a node of release 0.5 sends none with its cut
+			return instant.Yield == yield && instant.Time > refusedAt && settings != nil && settings.Version >= yield
+		}); err != nil {
 			return err
 		}
 		last := s.own.Standby.Instant
@@ -135,20 +142,21 @@ func (s *switchover) order(ctx context.Context, order failover.StandbyOrder) (*a
 	return source, nil
 }
 
-// await waits until the standby's instant will do.
+// await waits until the standby's instant will do, and nothing would hold up its promotion.
 func (s *switchover) await(ctx context.Context, what string, willDo func(*clustermap.Cut) bool) error {
 	deadline := time.Now().Add(s.patience)
 	_, err := s.client.Await(ctx, s.progress, func(now *admin.Cluster) (string, error) {
 		if now.Standby.Began != s.own.Standby.Began || now.Standby.Instant == nil {
 			return "", failover.ErrRoleChanged
 		}
-		if s.own = now; willDo(now.Standby.Instant) {
+		if s.own = now; now.PromotionObstacle() == "" && willDo(now.Standby.Instant) {
 			return "", nil
 		}
+		obstacle := cmp.Or(now.PromotionObstacle(), now.StandbyObstacle())
 		if time.Now().After(deadline) {
-			return "", fmt.Errorf("the standby has waited %v %s: %s", s.patience, what, now.StandbyObstacle())
+			return "", fmt.Errorf("the standby has waited %v %s: %s", s.patience, what, obstacle)
 		}
-		return "waiting " + what + ": " + now.StandbyObstacle(), nil
+		return "waiting " + what + ": " + obstacle, nil
 	})
 	return err
 }
@@ -162,7 +170,7 @@ func (s *switchover) awaitShortLag(ctx context.Context) (source *admin.Cluster, 
 			reached = instant.Time
 		}
 		source, lookErr = s.look(ctx)
-		return lookErr != nil || source.Standby.Role != clustermap.Promoting && source.Unserved() == "" && source.View.Time-reached <= switchLag.Milliseconds()
+		return lookErr != nil || s.own.View.Time != 0 && source.Standby.Role != clustermap.Promoting && source.Unserved() == "" && source.View.Time-reached <= switchLag.Milliseconds()
 	})
 	return source, errors.Join(err, lookErr)
 }

@@ -1,0 +1,171 @@
+package faults
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lanternfall.example/tallow/internal/controlplane/failover"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/testing/testcluster"
+	"lanternfall.example/tallow/internal/tools/admin"
+)
+
+// awaitProblem waits until the status has one with some text.
+func (r *region) awaitProblem(text string) {
+	r.t.Helper()
+	r.awaitStatus(text, func(s *admin.Status) bool {
+		return slices.ContainsFunc(s.Problems, func(problem string) bool { return strings.Contains(problem, text) })
+	})
+}
+
+// awaitReply waits until a process's reply to a command has some text.
+func (r *region) awaitReply(at *process, text string, command ...string) {
+	r.t.Helper()
+	testcluster.Eventually(r.t, func() error {
+		if reply, err := ask(at, testcluster.Patience, command...); err != nil || !strings.Contains(reply.String(), text) {
+			return fmt.Errorf("%s answers %q with %s (%v)", at.Name, command, reply, err) //nolint:errorlint // It may be nil.
+		}
+		return nil
+	})
+}
+
+func (r *region) awaitRole(role clustermap.Role) {
+	r.t.Helper()
+	r.awaitMap(func(m *clustermap.Map) bool { return m.Standby.Role == role })
+}
+
+func TestSettingsComeWithTheInstantWhileTheSourcesControllersAreDown(t *testing.T) {
+	east, west := startRegions(t, 3, 3)
+	east.expect("+OK", "ACL", "SETUSER", "leaver", "on", ">leaked", "~*", "+@all")
+	west.MustRun("standby", "follow", east.Controllers[0].Addr)
+	if known := west.awaitMap((*clustermap.Map).Created).Standby.Seeds; len(known) != len(east.Controllers) {
+		t.Errorf("the standby knows only the controllers %v", known)
+	}
+	each(west.Controllers, (*process).Kill)
+	east.expect(":1", "ACL", "DELUSER", "leaver")
+	east.expect("+OK", "SET", "gold", "1")
+	each(east.Controllers, (*process).Kill)
+	each(west.Controllers, (*process).Start)
+	west.awaitInstant()
+	east.KillAll()
+	west.MustRun("standby", "promote", "--accept-data-loss")
+	west.expect(":2", "INCR", "gold")
+	west.awaitReply(west.Nodes[0], "WRONGPASS", "AUTH", "leaver", "leaked")
+}
+
+func each(processes []*process, do func(*process)) {
+	for _, p := range processes {
+		do(p)
+	}
+}
+
+func TestARegionThatWasRecoveredFromOneDiskFollowsAndTakesOver(t *testing.T) {
+	east, west := startRegions(t, 3, 3)
+	east.expect("+OK", "SET", "gold", "1")
+	west.follow(east)
+	east.KillAll()
+	each(east.Nodes[1:], (*process).Wipe)
+	west.MustRun("standby", "promote", "--accept-data-loss")
+	west.expect(":2", "INCR", "gold")
+
+	east.StartAll()
+	east.awaitRole(clustermap.Replaced)
+	east.expectError("has been replaced", "backup", filepath.Join(t.TempDir(), "stale"))
+	testcluster.Eventually(t, func() error {
+		_, err := east.Run("recover", "--accept-data-loss", "--stopped", east.Nodes[1].Name+","+east.Nodes[2].Name)
+		return err
+	})
+	east.follow(west, "--accept-data-loss")
+
+	// It then loses two disks again as a standby, with its controllers down.
+	east.KillAll()
+	each(east.Nodes[1:], (*process).Wipe)
+	east.StartAll()
+	east.awaitInstant()
+	east.MustRun("standby", "promote")
+	east.expect(":3", "INCR", "gold")
+}
+
+func TestAFailbackThatIsCalledOffKeepsTheOldSourcesData(t *testing.T) {
+	east, west := startRegions(t, 3, 3)
+	east.expect("+OK", "SET", "gold", "1")
+	west.follow(east)
+	east.KillAll()
+	west.MustRun("standby", "promote", "--accept-data-loss")
+	successor := west.awaitMap((*clustermap.Map).Created)
+	west.KillAll()
+	east.StartAll()
+	east.awaitWhole()
+	east.order(failover.StandbyOrder{Follow: &failover.Follow{Source: failover.SourceMapOf(successor), Seeds: successor.Controllers, AcceptsLoss: true}})
+	east.expectError("nothing has changed", "standby", "forget")
+	east.MustRun("standby", "forget", "--accept-data-loss")
+	east.expect(":2", "INCR", "gold")
+	east.awaitWhole()
+}
+
+func TestAReplacedSourceGivesItsArchiveNoInstant(t *testing.T) {
+	east, west := startRegions(t, 3, 3)
+	archiver := east.NewProcess("archiver")
+	archiver.Args = []string{"archive", filepath.Join(t.TempDir(), "east"), "--controllers", east.ControllerList()}
+	archiver.Launch()
+	east.awaitLog(archiver, "ready")
+	east.awaitStatus("archived", func(s *admin.Status) bool { return len(s.Archives) > 0 })
+	west.follow(east)
+	west.awaitMap(func(m *clustermap.Map) bool { return m.Standby.Instant.Archived })
+	west.order(failover.StandbyOrder{Promote: &failover.Promote{Began: west.awaitMap((*clustermap.Map).Created).Standby.Began}})
+	east.awaitLog(archiver, "another cluster takes the writes")
+	west.awaitProblem("start `tallow archive` here")
+
+	archiver.Kill()
+	archiver.Args = []string{"archive", filepath.Join(t.TempDir(), "west"), "--controllers", west.ControllerList()}
+	archiver.Launch()
+	west.awaitWhole()
+}
+
+func TestAStandbyWhoseClocksAreAheadAgesNoKey(t *testing.T) {
+	t.Parallel()
+	start := func() *region {
+		return &region{rig: startClockRig(t, testcluster.Options{Env: []string{"TALLOW_CLUSTER_SECRET=" + regionSecret}})}
+	}
+	east, west := start(), start()
+	east.expect("+OK", "SET", "session", "x", "EX", 7*24*3600)
+	west.follow(east)
+	west.setClocks(10 * 24 * time.Hour)
+	west.await("its time has jumped", func() bool {
+		_, _ = west.Run("clock", "accept") // which does nothing until the nodes have reported their clocks
+		now, _ := ask(west.Nodes[0], testcluster.Patience, "TALLOW", "TIME")
+		return time.Until(time.UnixMilli(now.Int)) > 24*time.Hour
+	})
+	west.awaitProblem("ahead of its source's")
+	west.expectError("ahead of its source's", "standby", "promote")
+	east.expect(":1", "EXISTS", "session")
+	east.KillAll()
+	west.MustRun("standby", "promote", "--accept-data-loss")
+	west.expect(":1", "EXISTS", "session")
+}
+
+func TestScriptsAndProbesFollowASwitch(t *testing.T) {
+	const digest = "e0e1f9fabfc9d4800c877a703b823ac0578ff8db"
+	east, west := startRegions(t, 3, 3)
+	front := append(slices.Clone(east.Nodes), east.AddGateway())
+	each(front, func(at *process) { east.awaitReply(at, digest, "SCRIPT", "LOAD", "return 1") })
+	west.follow(east)
+	west.MustRun("standby", "promote")
+	west.awaitReply(west.Nodes[0], "OK", "SCRIPT", "FLUSH")
+	expectProbes := func(role, state string) {
+		for _, at := range front {
+			east.awaitReply(at, role, "ROLE")
+			east.awaitReply(at, "role:"+role, "INFO", "replication")
+		}
+		east.awaitReply(east.Nodes[0], "cluster_state:"+state, "CLUSTER", "INFO")
+	}
+	expectProbes("slave", "fail")
+	east.MustRun("standby", "promote")
+	expectProbes("master", "ok")
+	east.awaitReply(east.Primary("gold"), "NOSCRIPT", "EVALSHA", digest, "1", "gold")
+	east.awaitReply(front[len(front)-1], "NOSCRIPT", "EVALSHA", digest, "1", "gold")
+}
