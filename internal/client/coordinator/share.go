@@ -111,6 +111,7 @@ func (t *Transaction) newAttempt() *attempt {
 		if text == nil {
 			text = t.host.NewID(pivot)
 		}
+		text, _ = requestid.CutOrigin(text)
 		id, _ := requestid.Parse(text)                // the command's parser has checked it
 		a.name = requestid.DatedNoEarlier(a.name, id) // open shares keep their replies under it (G5)
 		if t.referredID != nil {

@@ -11,6 +11,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/feed"
+	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -164,12 +165,16 @@ func (x *execution) feedExpiry(events *clustermap.Events, name []byte, expiry va
 	}
 }
 
-// requestID returns that of the call, or of the block or pop that it finishes.
+// requestID returns the client's for the call, or for the block or pop that it finishes.
 func (x *execution) requestID() []byte {
+	id := x.call.RequestID
 	if x.finishing != nil {
-		return command.RequestIDOf(x.finishing.Payload)
+		id = command.RequestIDOf(x.finishing.Payload)
 	}
-	return x.call.RequestID
+	if _, origin := requestid.CutOrigin(id); origin != nil {
+		return origin
+	}
+	return id
 }
 
 // findFeeds chooses those that the next change is for, and reports whether there are any.

@@ -58,8 +58,9 @@ func (h *handler) runSplit(op *conn.Call, parsed *command.Command) {
 // claimAndSend binds a split command's request ID to its first key and all its arguments, as a node
 // would, by a block that changes nothing. It then sends the parts under an ID by which a retry finds each
 // one's stored reply. That is another ID, since the client's may serve other commands on the other keys.
+// It carries the client's for the feeds, once the claim has shown that the cluster takes such IDs.
 func (h *handler) claimAndSend(s *split, requestID []byte) {
-	id, err := requestid.Parse(requestID)
+	id, err := requestid.Parse(bytes.Clone(requestID))
 	if err != nil {
 		s.whole.Refuse("ERR " + err.Error())
 		return
@@ -69,17 +70,24 @@ func (h *handler) claimAndSend(s *split, requestID []byte) {
 	whole := idtable.NewRequest(id, args[0], 0, resp.AppendCommand([]byte(s.spec.Name), args...))
 	partsID := id.Renamed(fmt.Appendf(nil, "%x", whole.Digest))
 	s.ctx, s.release = context.WithTimeout(s.ctx, h.client.Timeout())
-	claim := h.conn.NewPart(func(claim *conn.Call) {
-		defer claim.Release()
-		if err := claim.Err(); err != nil {
-			s.release()
-			s.whole.Refuse(err.Error())
-			return
-		}
-		h.sendParts(s, [][]byte{[]byte("ONCE"), partsID})
-	})
-	h.stream.AsPatientAs(s.whole.Turn).SendMulti(s.ctx, h.startPart(claim, s.parts[0].Slot, sizeOf(args), true),
-		driver.Command{"ONCE", id.Text, "EXISTS", args[0]}, driver.Command{"ECHO", whole.Fingerprint})
+	var claimUnder func(claimID, sentID []byte)
+	claimUnder = func(claimID, sentID []byte) {
+		claim := h.conn.NewPart(func(claim *conn.Call) {
+			defer claim.Release()
+			switch err := claim.Err(); {
+			case err == nil:
+				h.sendParts(s, [][]byte{[]byte("ONCE"), sentID})
+			case len(claimID) > len(id.Text) && err.Error() == "ERR "+requestid.ErrMalformed.Error(): // the cluster is below clustermap.Level7
+				claimUnder(id.Text, partsID)
+			default:
+				s.release()
+				s.whole.Refuse(err.Error())
+			}
+		})
+		h.stream.AsPatientAs(s.whole.Turn).SendMulti(s.ctx, h.startPart(claim, s.parts[0].Slot, sizeOf(args), true),
+			driver.Command{"ONCE", claimID, "EXISTS", args[0]}, driver.Command{"ECHO", whole.Fingerprint})
+	}
+	claimUnder(requestid.WithOrigin(id.Text, id.Text), requestid.WithOrigin(partsID, id.Text))
 }
 
 // startPart starts one of a split command's calls, and returns what finishes it.

@@ -206,7 +206,10 @@ func (c *Call) LacksCounts() bool { return c.Kind == Command && c.err == nil && 
 func (c *Call) endDecoding(err error) {
 	c.decoded, c.err = true, err
 	if err == nil && c.RequestID != nil {
-		c.err = c.ID.Set(c.RequestID)
+		id, origin := requestid.CutOrigin(c.RequestID)
+		if c.err = c.ID.Set(id); origin != nil {
+			c.Level = max(c.Level, clustermap.Level7)
+		}
 	}
 	if c.err == nil && c.StepHeader != nil {
 		c.decodeStep()

@@ -13,6 +13,9 @@ const level0 clustermap.Level = 0
 
 // TooNewFor returns the refusal of a call whose Level is above that of its partition.
 func (c *Call) TooNewFor(level clustermap.Level) Error {
+	if _, origin := requestid.CutOrigin(c.RequestID); origin != nil { // as an older node says
+		return Error("ERR " + requestid.ErrMalformed.Error())
+	}
 	newest := "'" + strictSpec.Name + "'"
 	if i := slices.IndexFunc(c.Commands, func(cmd Command) bool { return cmd.Spec.Level == c.Level }); i >= 0 {
 		newest = "'" + c.Commands[i].Spec.Name + "'"

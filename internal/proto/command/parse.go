@@ -189,7 +189,8 @@ func (c *Command) takeWrapper(argument []byte) error {
 }
 
 func (c *Command) takeRequestID(text []byte) error {
-	if _, err := requestid.Parse(text); err != nil {
+	id, _ := requestid.CutOrigin(text)
+	if _, err := requestid.Parse(id); err != nil {
 		return Error("ERR " + err.Error())
 	}
 	c.RequestID = text

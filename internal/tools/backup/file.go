@@ -35,6 +35,7 @@ type tally struct {
 	keys, requests int64
 	generation     uint32
 	shelf          []byte
+	events         clustermap.PackedEvents
 	largest        largestSets // nil if they don't matter
 	// sortedSet is the key being read, if its type has an elementMemory.
 	sortedSet     sortedSetSize
@@ -42,7 +43,7 @@ type tally struct {
 }
 
 func (t *tally) Begin(partition values.PartitionInfo) error {
-	t.generation, t.shelf = partition.Applied.Epoch.Generation(), partition.Scripts
+	t.generation, t.shelf, t.events = partition.Applied.Epoch.Generation(), partition.Scripts, partition.Settings.Events
 	return nil
 }
 

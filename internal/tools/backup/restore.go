@@ -39,13 +39,14 @@ func Check(ctx context.Context, options Options) (*Manifest, error) {
 type contents struct {
 	largest largestSets
 	shelves [][]byte
+	events  []clustermap.PackedEvents
 }
 
 // checkFiles reads some files, and notes their counts in the manifest.
 func (o Options) checkFiles(ctx context.Context, manifest *Manifest, order []int) (contents, error) {
 	count := len(manifest.Partitions)
 	meter, generations := o.newMeter("checking", len(order)), make([]uint32, count)
-	found := contents{make(largestSets, clustermap.SlotCount), make([][]byte, count)}
+	found := contents{make(largestSets, clustermap.SlotCount), make([][]byte, count), make([]clustermap.PackedEvents, count)}
 	err := o.inParallel(ctx, order, func(ctx context.Context, jobs <-chan int) error {
 		files := fileReader{location: o.location, manifest: manifest, meter: meter}
 		for job := range jobs {
@@ -55,6 +56,7 @@ func (o Options) checkFiles(ctx context.Context, manifest *Manifest, order []int
 			}
 			file := &manifest.Partitions[job]
 			file.Keys, file.Requests, generations[job], found.shelves[job] = t.keys, t.requests, t.generation, t.shelf
+			found.events[job] = t.events
 			meter.add(1, 0)
 		}
 		return nil
@@ -116,6 +118,9 @@ func Restore(ctx context.Context, options Options) (*Restored, error) {
 		return nil, err
 	}
 	if r.highest, err = source.highestVersions(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.makeFeeds(ctx, newestEvents(found.events)); err != nil {
 		return nil, err
 	}
 	result := &Restored{Manifest: r.manifest, InPart: len(files) < len(r.manifest.Partitions)}

@@ -82,7 +82,7 @@ func (c *census) activity(d *deadlines) activity {
 }
 
 func (im *importer) recountTarget(ctx context.Context, c *census) error {
-	return im.eachPageOfKeys(ctx, func(ctx context.Context, names []string) error {
+	return im.eachPageOfKeys(ctx, isTallowsOwn, func(ctx context.Context, names []string) error {
 		var questions []client.Command
 		for _, name := range names {
 			questions = append(questions, client.Command{im.askVersion, name})

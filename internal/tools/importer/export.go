@@ -10,8 +10,6 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-
-	"lanternfall.example/tallow/internal/exec/transfer"
 )
 
 // maxReads is how often the read of one key may break off, as it does in a failover.
@@ -29,13 +27,13 @@ type sink interface {
 type visitor func(element []string) error
 
 // export passes every key of Tallow to a sink. Each is as of one instant, apart from a stream's groups.
-func (im *importer) export(ctx context.Context, to sink) (err error) {
+func (im *importer) export(ctx context.Context, to sink, leavesOut func(name string) bool) (err error) {
 	if im.expected, err = im.target.DBSize(ctx); err != nil {
 		return err
 	}
 	defer im.showProgress("exporting")()
 	var turn sync.Mutex // at the sink
-	return im.eachPageOfKeys(ctx, func(ctx context.Context, names []string) error {
+	return im.eachPageOfKeys(ctx, leavesOut, func(ctx context.Context, names []string) error {
 		reads := make([]keyRead, len(names))
 		var lookouts errgroup.Group
 		for i, name := range names {
@@ -57,14 +55,14 @@ func (im *importer) export(ctx context.Context, to sink) (err error) {
 }
 
 // eachPageOfKeys works on several pages of Tallow's keys at a time.
-func (im *importer) eachPageOfKeys(ctx context.Context, work func(context.Context, []string) error) error {
+func (im *importer) eachPageOfKeys(ctx context.Context, leavesOut func(name string) bool, work func(context.Context, []string) error) error {
 	pages, ctx := errgroup.WithContext(ctx)
 	pages.SetLimit(groupsAtOnce)
 	for names, err := range im.target.ScanAll(ctx, "COUNT", strconv.Itoa(scanKeys)) {
 		if err != nil {
 			return cmp.Or(pages.Wait(), err)
 		}
-		pages.Go(func() error { return work(ctx, slices.DeleteFunc(names, transfer.IsDraft)) })
+		pages.Go(func() error { return work(ctx, slices.DeleteFunc(names, leavesOut)) })
 	}
 	return pages.Wait()
 }

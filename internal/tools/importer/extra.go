@@ -6,8 +6,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lanternfall.example/tallow/client"
-	"lanternfall.example/tallow/internal/exec/transfer"
-	"lanternfall.example/tallow/internal/proto/feed"
 )
 
 // findExtraKeys lists the keys that only Tallow has.
@@ -23,7 +21,7 @@ func (im *importer) findExtraKeys(ctx context.Context) error {
 		}
 		var checks errgroup.Group
 		for i, name := range names {
-			if !atSource[i] && !transfer.IsDraft(name) && !feed.IsStream([]byte(name)) {
+			if !atSource[i] && !isTallowsOwn(name) {
 				checks.Go(func() error { return im.noteExtra(ctx, name) })
 			}
 		}

@@ -116,6 +116,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 
 func (im *importer) warnOfSource(ctx context.Context) {
 	im.source.warnOfLeftovers(ctx, im.report)
+	if im.source.hasMetFeed.Load() {
+		im.report.warn(feedsStayBehind)
+	}
 	if im.source.primaryUnasked {
 		im.report.warn("the source is a replica whose primary could not be asked, so writes that are still on their way to it are missing")
 	}

@@ -14,6 +14,7 @@ import (
 	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/base/folders"
 	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/exec/transfer"
 )
 
 // A row is one element. Each text goes in the second of its two fields if it is not UTF-8.
@@ -62,7 +63,7 @@ func ExportLines(ctx context.Context, from *client.Client, path string, progress
 	defer func() { _ = file.Cleanup() }()
 	to := &lineSink{file: file, buffer: bufio.NewWriterSize(file, pageBytes)}
 	im := &importer{target: from, progress: progress, askVersion: versionCommandOf(ctx, from)}
-	if err := im.export(ctx, to); err != nil {
+	if err := im.export(ctx, to, transfer.IsDraft); err != nil {
 		return 0, err
 	}
 	if err := to.buffer.Flush(); err != nil {

@@ -20,7 +20,6 @@ import (
 	"github.com/redis/go-redis/v9/maintnotifications"
 	"golang.org/x/sync/errgroup"
 
-	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -42,6 +41,8 @@ type source struct {
 	// isTallow says that it has FROZEN and VERSION.
 	isTallow  bool
 	isCluster bool
+	// hasMetFeed says that a walk over a Tallow has left out a feed's stream.
+	hasMetFeed atomic.Bool
 	// versionCommand is chosen once, by askVersion.
 	versionCommand string
 	versionChoice  sync.Once
@@ -206,7 +207,7 @@ func (s *source) scan(ctx context.Context, master int, visit func(names []string
 		}
 		names, next := step.Val()
 		if s.isTallow {
-			names = slices.DeleteFunc(names, transfer.IsDraft)
+			names = slices.DeleteFunc(names, s.leavesOut)
 		}
 		visit(names)
 		if next == 0 {

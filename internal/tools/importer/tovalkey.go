@@ -25,8 +25,11 @@ func Export(ctx context.Context, options Options) (keys int64, err error) {
 		return 0, fmt.Errorf("an export needs an empty database, and %s has keys (%d); if they are out of date, run FLUSHDB there", options.From, im.expected)
 	}
 	to := &valkeySink{batch: im.source.batch(), census: newCensus()}
-	if err := cmp.Or(im.export(ctx, to), to.batch.flush(ctx)); err != nil {
+	if err := cmp.Or(im.export(ctx, to, im.source.leavesOut), to.batch.flush(ctx)); err != nil {
 		return 0, fmt.Errorf("%w; the copy is incomplete", err)
+	}
+	if im.source.hasMetFeed.Load() {
+		im.progress("WARNING " + feedsStayBehind)
 	}
 	if to.frozen.Count > 0 {
 		im.progress(fmt.Sprintf("WARNING Valkey has no freezes, and %s had one: %s", to.frozen.count(), to.frozen.examples()))
