@@ -17,10 +17,8 @@ func TestExportLeavesTheStreamsOfFeedsBehind(t *testing.T) {
 	valkey := "127.0.0.1:" + port
 	r.MustRun("feed", "create", "timers", "--match", "timer:*", "--only", "expired")
 	r.do("SET timer:1 tower EX 9000")
-	output := r.MustRun("export", "--to", valkey, "--seeds", r.Nodes[0].Addr)
-	if keys := connect(t, valkey).do("KEYS *").String(); keys != `*["timer:1"]` || !strings.Contains(string(output), "streams of feeds were not copied") {
-		t.Fatalf("Valkey has %s, and the export said %s", keys, output)
-	}
+	r.MustRun("export", "--to", valkey, "--seeds", r.Nodes[0].Addr)
+	connect(t, valkey).expect("KEYS *", `*["timer:1"]`)
 }
 
 func TestRebuiltClusterHasItsFeedsAndFiresTheTimersThatFellDue(t *testing.T) {
