@@ -129,10 +129,20 @@ func (m *letter) majority() set {
 func (m *letter) isInDoubt() bool { return m.mayBeSent || m.onWire > 0 || len(m.receipts) > 0 }
 
 // Publish sends a message, which it keeps. No subscriber gets it twice. Done must neither block nor use the relay, and may be called at once.
-func (r *Relay) Publish(message command.Message, done func(subscribers int64, err error)) {
+// After withdraw, no more copies leave, and the outcome is ErrMayBeSent unless there has been one.
+func (r *Relay) Publish(message command.Message, done func(subscribers int64, err error)) (withdraw func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.post(&letter{Message: message, stamp: stamp{at: r.now()}, done: done})
+	m := &letter{Message: message, stamp: stamp{at: r.now()}, done: done}
+	r.post(m)
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if m.done != nil {
+			r.finish(m, 0, ErrMayBeSent)
+			r.dropFinished(r.outboxes[clustermap.SlotOf(m.Channel)])
+		}
+	}
 }
 
 func (r *Relay) post(m *letter) {

@@ -158,6 +158,8 @@ func (a *admission) dispatch(p pending) obstacle {
 	case (!logged || a.recalledIn == h.period.number) && !r.share.hasTime():
 		r.share.yield()
 		return noTurn
+	case !p.MayStart(a.retry):
+		return notLoaded
 	case !p.HasReplyMemory(a.retry):
 		return noReplyMemory
 	case a.followsPrecedent(&p):

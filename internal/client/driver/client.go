@@ -66,6 +66,7 @@ type Client struct {
 	troubledUntil instant     // an outage counts as recent until then
 	reviewer      *time.Timer // runs while there are queues
 	reviewDue     instant
+	pulse         pulse
 	starvedUntil  instant     // the last review that came late
 	finished      requestList // requests whose callbacks unlock must run
 	gathered      int         // bytes of long replies that no caller has yet

@@ -107,6 +107,9 @@ var queuePool = sync.Pool{New: func() any { return new(partitionQueue) }}
 
 // enqueue puts a request at the end of its queue.
 func (c *Client) enqueue(r *request, now instant) {
+	if r.lateAt != 0 {
+		c.startPulse(now)
+	}
 	partition, stream := unrouted, noStream
 	switch routes := c.router.routes; {
 	case routes == nil:

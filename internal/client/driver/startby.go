@@ -32,6 +32,7 @@ type startLimit struct {
 	by instant
 	// clock is that of this node, once it has answered. A late reading sets it back, which only has a write refused and the clock read again.
 	clock clusterClock
+	lease linkLease
 }
 
 // limitStart precedes each attempt at a request. One that needs no time shares that of others while enough of it is left.
@@ -44,7 +45,13 @@ func (c *conn) limitStart(r *request, now instant) {
 		return
 	}
 	if now >= wanted { // it has not been cancelled, so its client is still there
-		wanted = now + turns.LateWrite + r.slowestTrip
+		wanted = c.client.pulse.seenAt + startSlack + turns.LeaseTime
+		if r.slowestTrip > 0 {
+			wanted = now + turns.LeaseTime + r.slowestTrip
+		}
+	}
+	if c.start.lease.renewedAt == 0 { // the first tells the node that more will follow
+		c.renewLease(now)
 	}
 	if isLarge := len(r.wire) >= bulkBytes; isLarge || inForce == 0 || inForce > wanted || inForce < wanted-startSlack {
 		c.nameStart(max(wanted-startSlack/2, longPast), isLarge)
@@ -62,20 +69,26 @@ func (c *conn) nameStart(by instant, isLarge bool) {
 
 // name puts a time in force, and returns the command that tells the node.
 func (s *startLimit) name(c *Client, by instant) []string {
-	args, clock := []string{"TALLOW", "BY", "0"}, &c.clock
-	if read := s.clock.readAt.Load(); read != 0 && by-instant(read) < readingInterval {
-		clock = &s.clock
-	}
+	args := []string{"TALLOW", "BY", "0"}
 	if s.by = by; by != 0 {
-		args[2] = strconv.FormatInt(clock.estimate(by).Time, 10)
+		args[2] = s.format(c, by)
 	}
 	return args
+}
+
+// format returns an instant in the node's time.
+func (s *startLimit) format(c *Client, at instant) string {
+	clock := &c.clock
+	if read := s.clock.readAt.Load(); read != 0 && at-instant(read) < readingInterval {
+		clock = &s.clock
+	}
+	return strconv.FormatInt(clock.estimate(at).Time, 10)
 }
 
 // noteLate follows a refusal for that time. If even a renewed time was too short, the link is that slow, and the next allows for it.
 func (c *conn) noteLate(r *request, now instant) {
 	if c.start.by = longPast; r.attempt.sentAt >= r.lateAt {
-		r.slowestTrip = max(r.slowestTrip, now-r.attempt.sentAt)
+		r.slowestTrip = max(r.slowestTrip, now-r.attempt.sentAt, 1)
 	}
 }
 

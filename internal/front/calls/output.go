@@ -29,6 +29,9 @@ func (ln *Line) Flush() error {
 	w := ln.worker
 	defer ln.confirmPops()
 	for op := ln.nextReply(); op.sendable(); op = ln.nextReply() {
+		if op.IsBehindDoubt() {
+			op.refuseReply(pipeline.ErrBehindDoubt)
+		}
 		if (op.hasMore() || op.gathered != nil) && !op.secureReply() || !op.judge() {
 			return ln.sendOutput()
 		}

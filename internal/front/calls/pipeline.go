@@ -81,7 +81,7 @@ func (op *Call) Obey(refusal pipeline.Refusal) command.Refusal {
 	case command.OutOfTurn:
 		op.Refuse(command.ErrOutOfTurn.Error())
 	default:
-		op.Refuse(pipeline.ErrClientLeft.Error())
+		op.Refuse(ln.pipe.DropReason().Error())
 	}
 	return refusal.Kind
 }
@@ -225,6 +225,7 @@ func (o owner) Cancel(cmd *pipeline.Command) {
 	ln, op := o.line, callOf(&cmd.Request)
 	switch op.Abandoned.Store(true); {
 	case op.Is(pipeline.Message):
+		ln.Post(op.GiveUp)
 	case ln.parked[op] != nil:
 		ln.parked[op].GiveUp()
 	case op.IsAlone():

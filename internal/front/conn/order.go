@@ -149,13 +149,16 @@ const leastWindow = 16 << 10
 // Backlog implements calls.Client.
 func (e endpoint) Backlog() pipeline.Backlog {
 	c, unread := e.conn, 0
+	hiddenFor := time.Duration(0)
 	if c.state < orphaned {
 		unread = c.socket.UnreadBytes()
+		hiddenFor = c.Now() - c.seenAt(unread)
 	}
 	_, seesInput := c.socket.(transport.Pollable)
 	mayHaveMore := !seesInput && (c.heldBack || c.lastRead >= c.worker.scratchBytes) // a read that fills its buffer is the only sign
 	return pipeline.Backlog{
 		IsEmpty: unread == 0 && !c.midRequest() && !mayHaveMore, End: c.received + uint64(unread), MayBlockClient: unread >= leastWindow || mayHaveMore,
+		HiddenFor: hiddenFor,
 	}
 }
 
@@ -174,6 +177,9 @@ const (
 // pushesBack reports whether a command must wait for an overload to ease, and if so pauses the connection.
 // That is for a client without request IDs. One that has them is refused instead: see [calls.Call.Shed].
 func (c *Conn) pushesBack(parsed *command.Command) bool {
+	if c.awaitsLook(parsed) {
+		return true
+	}
 	transaction, key, hasKey := &c.session.Transaction, parsed.Key, parsed.HasKey && !parsed.Spec.Is(command.Local|command.FeedsCopies) // a pull stands for hundreds of reads
 	next := writeTraits(parsed.Writes(), parsed.RequestID != nil, false)
 	if transaction.Open() {
@@ -194,8 +200,7 @@ func (c *Conn) pushesBack(parsed *command.Command) bool {
 		c.pushedBackAt = 0
 		return false
 	}
-	pause, delay := c.NewPart((*Call).Release), min(max(waited, shortestPushBack), longestPushBack)
-	pause.HoldBackLaterCommands()
-	w.After(delay/2+rand.N(delay), func() { pause.Answer(nil) })
+	delay := min(max(waited, shortestPushBack), longestPushBack)
+	c.pauseFor(delay/2 + rand.N(delay))
 	return true
 }

@@ -19,6 +19,8 @@ type publication struct {
 	conn *Conn
 	op   *Call // nil once it has been answered
 	command.Message
+	// withdraw is nil until the relay has it.
+	withdraw func()
 }
 
 func (c *Conn) publish(op *Call, parsed *command.Command) {
@@ -35,7 +37,7 @@ func (c *Conn) publish(op *Call, parsed *command.Command) {
 		return
 	}
 	p := &publication{conn: c, op: op, Message: message}
-	op.GiveUp = func() { p.settle(0, pubsub.ErrMayBeSent) }
+	op.GiveUp = p.giveUp
 	op.Begin(len(message.Channel)+2*len(message.Payload), false)
 	if op.Pass(true) {
 		p.send()
@@ -60,7 +62,16 @@ func (p *publication) resume(refusal error) {
 
 func (p *publication) send() {
 	c := p.conn
-	c.relay().Publish(p.Message, func(subscribers int64, err error) { c.Post(func() { p.settle(subscribers, err) }) })
+	p.withdraw = c.relay().Publish(p.Message, func(subscribers int64, err error) { c.Post(func() { p.settle(subscribers, err) }) })
+}
+
+// giveUp follows a timeout or a hang-up. The client may publish again from then on, so the relay must not go on trying.
+func (p *publication) giveUp() {
+	if p.withdraw != nil {
+		p.withdraw()
+		return
+	}
+	p.settle(0, pubsub.ErrMayBeSent)
 }
 
 // settle takes only the first outcome.

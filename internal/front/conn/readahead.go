@@ -28,6 +28,9 @@ type readAhead struct {
 	// overflow is set while all requests are refused, which lasts until the client reads.
 	overflow *overflow
 	timed    bool
+	// isForHangUp says that it is read although the connection is not jammed.
+	isForHangUp bool
+	signs       signs
 }
 
 // isJammed reports whether the connection can go on only once its client reads.
@@ -44,27 +47,35 @@ func (c *Conn) wantsInput() bool {
 		return true
 	}
 	if !c.isJammed() { // a client on TLS may say that it leaves, and hang up only once that has been read
-		return c.worker.server.config.TLS != nil && !c.Tagged() && len(c.input)+c.ahead.input.Held() < maxIdleBytes
+		c.ahead.isForHangUp = c.readsForHangUp()
+		return c.ahead.isForHangUp || c.worker.server.config.TLS != nil && !c.Tagged() && len(c.input)+c.ahead.input.Held() < maxIdleBytes
 	}
 	wait := readAheadAfter
 	if !c.hasMemoryAhead() {
 		wait = overflowAfter
 	}
 	left := c.lastOutput + wait - c.Now()
-	if left > 0 && !c.ahead.timed {
+	if left > 0 {
+		c.touchIn(left)
+	}
+	return left <= 0
+}
+
+// touchIn has wantsInput asked again within some time, or soon after.
+func (c *Conn) touchIn(delay time.Duration) {
+	if !c.ahead.timed {
 		c.ahead.timed = true
-		c.worker.After(left, func() {
+		c.worker.After(min(delay, readAheadAfter), func() {
 			c.ahead.timed = false
 			c.Touch()
 		})
 	}
-	return left <= 0
 }
 
 // keepAhead takes input that the connection has read ahead, and reports whether it did.
 func (c *Conn) keepAhead(data []byte) bool {
 	a, jammed := &c.ahead, c.isJammed()
-	if !jammed && a.input.IsEmpty() {
+	if !jammed && !a.isForHangUp && a.input.IsEmpty() {
 		return false
 	}
 	if jammed && a.overflow == nil && !c.hasMemoryAhead() && c.Now()-c.lastOutput >= overflowAfter {

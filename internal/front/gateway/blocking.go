@@ -10,12 +10,13 @@ import (
 	"lanternfall.example/tallow/internal/front/calls"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
 // runBlocking has a goroutine wait for a blocking command. That is no request under way, and so no sign of overload.
 func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
-	if !op.Span(true) {
+	if !h.admitBlocking(op, parsed) {
 		return
 	}
 	kept, began, caller := parsed.Clone(), time.Now().Add(-h.conn.TimeInDoubt()), h.limitStart(h.client.InTurn(call.Turn{}), op).ForPop(h.popOf(op))
@@ -54,6 +55,15 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 		reply, err := caller.Block(ctx, kept, began)
 		h.postOutcome(op, reply, err)
 	}()
+}
+
+// admitBlocking has a command with one slot follow that slot's redirect, so that a cluster client takes it along.
+func (h *handler) admitBlocking(op *conn.Call, parsed *command.Command) bool {
+	slot, count := clustermap.SlotOf(parsed.Key), h.client.PartitionCount()
+	if count > 0 && !parsed.SpansSlots() && op.Admit(slot, slot.Partition(count)) != command.NotRefused {
+		return false
+	}
+	return op.Span(true)
 }
 
 // readOvertaking answers "TALLOW PARK POP age 0 XREAD ...", and reports whether the arguments were that.

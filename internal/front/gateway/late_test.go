@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -258,4 +259,20 @@ func awaitStruck(t *testing.T, proxies *proxy.Set, times int64) {
 		}
 		return nil
 	})
+}
+
+// The client's hang-up waits behind the input that the paused gateway's socket had no room for.
+func TestPausedGatewayStartsNoOldWriteBehindAFullSocket(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	gateway := cluster.AddGateway()
+	u := connect(t, gateway.Addr)
+	u.script("SET state new => +OK")
+	gateway.Pause()
+	u.send(append([]string{"SET state old"}, slices.Repeat([]string{"SET other " + strings.Repeat("x", 1000)}, 300)...)...)
+	_ = u.socket.(*net.TCPConn).CloseWrite()
+	time.Sleep(call.LateWrite + 200*time.Millisecond)
+	gateway.Resume()
+	u.drain()
+	connect(t, gateway.Addr).script(`GET state => "new"`, "EXISTS other => :0")
 }

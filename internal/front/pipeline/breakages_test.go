@@ -12,6 +12,7 @@ var breakages = []string{
 	"C1 nothing times out",
 	"C1 progress is half forgotten",
 	"C2 old writes start",
+	"C2 a client that still reads has left",
 	"C2 pops start without their client",
 	"C2 a hang-up drops everything",
 	"C3 a pop passes the replies of its partition",

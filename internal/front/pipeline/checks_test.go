@@ -68,22 +68,42 @@ func (w *world) checkTimeouts() error {
 	return nil
 }
 
-// Rule 2: once the client has left, no pop starts, and no plain write that is old. Nothing else is dropped.
+// Rule 2: once the client has left, no pop starts, and no plain write that is old, unless replies keep leaving. Nothing else is dropped.
 func (w *world) checkHangUp() error {
 	for _, r := range w.all {
+		if !w.hungUp.before(r.returned) && !r.dropped {
+			continue
+		}
 		startedLate := w.hungUp.before(r.logged) && r.logged.happened()
 		age := r.returned.time - r.arrived.time
 		switch {
 		case startedLate && r.kind == pop:
 			return fmt.Errorf("rule 2: a pop started without its client: %v", r)
-		case startedLate && r.kind.isPlainWrite() && r.logged.time > r.arrived.time+call.LateWrite:
+		case startedLate && r.kind.isPlainWrite() && r.logged.time > max(r.arrived.time+call.LateWrite, w.readsUntil(r.logged, 0)):
 			return fmt.Errorf("rule 2: a write started late without its client: %v", r)
 		case !r.dropped:
 		case !w.hungUp.before(r.returned), !r.kind.isPlainWrite(), r.kind != pop && age < call.LateWrite-slack && !w.hasPaused:
 			return fmt.Errorf("rule 2: dropped without need: %v", r)
+		case r.kind != pop && !w.hasPaused && !r.putOffSince.happened() && r.cancelled.time+slack < w.readsUntil(r.cancelled, slack):
+			return fmt.Errorf("rule 2: dropped although its client's replies kept leaving: %v", r)
 		}
 	}
 	return nil
+}
+
+// readsUntil returns how long the client counts as reading, by the replies before some moment. It leaves out those that only just came in time.
+func (w *world) readsUntil(at moment, margin time.Duration) (until time.Duration) {
+	for _, r := range w.all {
+		switch {
+		case !r.sent.before(at):
+			return until
+		case r.sent.before(w.hungUp):
+			until = r.sent.time + call.LeaseTime
+		case r.sent.time+margin <= max(until, r.arrived.time+call.LateWrite):
+			until = r.sent.time + call.LateWrite
+		}
+	}
+	return until
 }
 
 // Rules 4 and 5: a command that follows a failure does not run if that must hold it back, and the pipeline refuses no other.

@@ -8,7 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// This file keeps the two deadlines.
+// This file keeps the timeout.
 //
 // The timeout watches only the reply that the client needs next, so a long pipeline that moves is never cut short. Once
 // that has stood still for the timeout, its command is expired. Its partition then says what it knows, unless it is running
@@ -22,9 +22,6 @@ const (
 	poll = 25 * time.Millisecond
 	// shortWhile divides the timeout.
 	shortWhile = 6
-
-	// ErrClientLeft is read only by a client that has closed its side, and still waits for replies.
-	ErrClientLeft command.Error = "TRYAGAIN the client had hung up, so this command was not run"
 )
 
 type deadlines struct {
@@ -78,7 +75,10 @@ func (p *Pipeline) NoteTaken() { p.hasTaken = true }
 func (p *Pipeline) IsImpatient() bool { return p.sent&PlainUpdate != 0 || p.hasTaken }
 
 // NoteProgress says that the client has output left to read, and so is not waiting for the server.
-func (p *Pipeline) NoteProgress(now time.Duration) { p.movedAt = now }
+func (p *Pipeline) NoteProgress(now time.Duration) {
+	p.movedAt = now
+	p.noteReading(now, p.arrival.earliest+call.LateWrite)
+}
 
 // noteReturn counts the return of each part of a command as progress. One that pauses the pipeline is for the next command.
 func (p *Pipeline) noteReturn(c *Command) {
@@ -160,64 +160,3 @@ func (p *Pipeline) noteTimeout(c *Command) (endsPipeline bool) {
 	}
 	return p.reading != caughtUp && c.DispatchedAt >= p.timedOutAt
 }
-
-// HangUp says that the client has closed its side of the connection.
-func (p *Pipeline) HangUp(now time.Duration) {
-	p.now, p.client = now, max(p.client, hungUp)
-	p.dropUnwanted()
-}
-
-// LateAt returns the time after which a plain write must not start, if its client has left.
-func (c *Command) LateAt() time.Duration { return c.earliest + call.LateWrite }
-
-// HasLeft reports whether the client has hung up, or its socket has been closed.
-func (p *Pipeline) HasLeft() bool { return p.client != present }
-
-// isUnwanted reports whether a command must not start, now that its client has left. Nobody might receive what a pop takes.
-// Tallow's own client closes a connection only when it wants nothing more of it.
-func (p *Pipeline) isUnwanted(c *Command) bool {
-	if broken.Rule("C2 a hang-up drops everything") {
-		return true
-	}
-	return p.mode != Ordered || c.Removes && !broken.Rule("C2 pops start without their client") || c.Is(Blocking) || c.Is(PlainWrite) && p.now+poll > c.LateAt() && !broken.Rule("C2 old writes start")
-}
-
-func (p *Pipeline) refusalAfterHangUp(c *Command) Refusal {
-	if p.client == present || !p.isUnwanted(c) {
-		return Refusal{}
-	}
-	if c.Is(Blocking) {
-		p.StopAll(c)
-	}
-	return Refusal{Kind: command.Unavailable}
-}
-
-func (p *Pipeline) dropUnwanted() {
-	for c := range p.Started() {
-		if p.isUnwanted(c) {
-			p.drop(c)
-		}
-	}
-}
-
-// DropAll keeps every command that has not begun to take effect from doing so. The owner must dispatch no more.
-func (p *Pipeline) DropAll() {
-	for c := range p.Started() {
-		p.drop(c)
-	}
-}
-
-func (p *Pipeline) drop(c *Command) {
-	switch {
-	case c.state == Waiting:
-		p.refuseWaiting(c, ErrClientLeft)
-	case c.state == Running && !c.Is(cancelled):
-		if c.traits |= cancelled; c.Is(Blocking) { // what was sent behind it counts on its reply
-			p.StopAll(c)
-		}
-		p.owner.Cancel(c)
-	}
-}
-
-// IsAlone reports whether it is a write, or a part of one, that spans partitions. No other command is under way beside it.
-func (c *Command) IsAlone() bool { return c.Write && c.Is(spanning|part) }

@@ -40,7 +40,8 @@ type arrival struct {
 // A mark says that the input from an offset on arrived after some time.
 type mark struct {
 	offset uint64
-	at     time.Duration
+	// seenAt is earlier than at if a hang-up may have been hidden. The client may have sent that input, and left, so long ago.
+	at, seenAt time.Duration
 	// since is the oldest command whose reply had not left then. It is zero if the client may have been kept from sending more.
 	since uint64
 }
@@ -82,6 +83,8 @@ type Backlog struct {
 	End uint64
 	// MayBlockClient says that the socket may be full, so that more input could have arrived had it been read.
 	MayBlockClient bool
+	// HiddenFor is how long a hang-up may have lain behind input that did not fit in the socket.
+	HiddenFor time.Duration
 }
 
 // Arrive says that the owner has read input, which reached the socket no sooner than earliest.
@@ -125,7 +128,7 @@ func (p *Pipeline) oldestUnseen() uint64 {
 func (p *Pipeline) Consume(offset uint64) {
 	for len(p.marks) > 0 && p.marks[0].offset <= offset {
 		m := p.marks[0]
-		p.marks, p.arrival = p.marks[1:], arrival{max(m.at, p.arrival.sentAt), m.at}
+		p.marks, p.arrival = p.marks[1:], arrival{max(m.at, p.arrival.sentAt), max(m.seenAt, p.arrival.earliest)}
 		if m.offset == offset && m.since != 0 {
 			p.since = m.since
 		}
@@ -146,7 +149,7 @@ func (p *Pipeline) BeforeSending(now time.Duration, heldBack bool) bool {
 	p.isDrainDue = false
 	if p.reading == draining {
 		isDone := backlog.IsEmpty && p.open.newest == nil && p.owner.HasDelivered()
-		if !isDone && now < p.resumeAt && p.client == present {
+		if !isDone && now < p.resumeAt && !p.HasLeft() {
 			return p.owesTaken()
 		}
 		if p.causedAt, p.reading, p.failedDrain = now, behind, p.drainTime(); isDone {
@@ -164,7 +167,7 @@ func (p *Pipeline) BeforeSending(now time.Duration, heldBack bool) bool {
 	if last := len(p.marks) - 1; last >= 0 && (p.marks[last].offset == backlog.End || last == mostMarks) {
 		p.marks = p.marks[:last]
 	}
-	p.marks, p.awaitsSince = append(p.marks, mark{offset: backlog.End, at: now}), !backlog.MayBlockClient
+	p.marks, p.awaitsSince = append(p.marks, mark{offset: backlog.End, at: now, seenAt: now - backlog.HiddenFor}), !backlog.MayBlockClient
 	return true
 }
 
@@ -184,7 +187,7 @@ func (p *Pipeline) AfterSending() {
 
 // beginDrain does so if it may. Earlier refusals may still be on their way, as on a full network they always are.
 func (p *Pipeline) beginDrain() {
-	if p.mode == Ordered && p.client == present && p.reading != draining && p.blocker == nil && !p.declared.has(p.count+1) {
+	if p.mode == Ordered && !p.HasLeft() && p.reading != draining && p.blocker == nil && !p.declared.has(p.count+1) {
 		p.reading, p.resumeAt = draining, p.now+p.drainTime()
 	}
 }

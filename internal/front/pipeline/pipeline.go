@@ -34,11 +34,11 @@
 // # Time
 //
 // A plain write is a write or PUBLISH without a request ID. If it is sent twice it runs twice, so two deadlines keep a
-// resend from meeting the original (deadlines.go):
+// resend from meeting the original:
 //
 //   - A pipeline with a plain write is answered once it has made no progress for the timeout, which is before stock
-//     clients give up and resend.
-//   - Once its client has left, a plain write may not start later than [call.LateWrite] after it reached the socket.
+//     clients give up and resend (deadlines.go).
+//   - Once its client has left, a plain write may not start later than [call.LateWrite] after it reached the socket (presence.go).
 //
 // # What it does not do
 //
@@ -98,17 +98,6 @@ const (
 	ConcurrentRuns
 )
 
-// A presence says whether the client can still get replies.
-type presence uint8
-
-const (
-	present presence = iota
-	// hungUp: it has closed its side. It may have left, or may still be reading.
-	hungUp
-	// disconnected: the socket is closed, and no reply is queued any more.
-	disconnected
-)
-
 // A Pipeline follows the commands of one connection. It is not safe for concurrent use, and must not be copied.
 type Pipeline struct {
 	owner   Owner
@@ -131,6 +120,7 @@ type Pipeline struct {
 	refusals
 	order
 	deadlines
+	sighting
 }
 
 // Init readies a zero Pipeline. Timeout is how long one with a plain write may make no progress.

@@ -50,6 +50,7 @@ func (c *Command) Awaited() uint64 { return c.whole }
 func (p *Pipeline) Sent(now time.Duration) (isRefusal bool) {
 	c := p.replies.pop()
 	p.now, p.movedAt = now, now
+	p.noteReading(now, c.LateAt())
 	p.close(c)
 	if c.state = Finished; !c.Is(holdsBack) || p.mode != Ordered {
 		return false
@@ -151,7 +152,7 @@ func (p *Pipeline) Interject(extra, c *Command) {
 
 // Disconnect says that the socket has been closed. It yields the commands that were queued for their replies.
 func (p *Pipeline) Disconnect() iter.Seq[*Command] {
-	p.client = disconnected
+	p.client, p.readsUntil = disconnected, 0
 	return func(yield func(*Command) bool) {
 		for p.replies.head != nil && yield(p.replies.pop()) {
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -17,6 +18,7 @@ type scene struct {
 	pipe                 Pipeline
 	now                  time.Duration
 	hasUnread, hasUnsent bool
+	hiddenFor            time.Duration
 	unanswered           []*Command
 }
 
@@ -28,7 +30,9 @@ func newScene() *scene {
 
 func (*scene) Expire(*Command) bool { return true }
 func (s *scene) HasDelivered() bool { return !s.hasUnsent }
-func (s *scene) Backlog() Backlog   { return Backlog{IsEmpty: !s.hasUnread, End: 1} }
+func (s *scene) Backlog() Backlog {
+	return Backlog{IsEmpty: !s.hasUnread, End: 1, HiddenFor: s.hiddenFor}
+}
 
 func (s *scene) at(tenths int) *scene {
 	s.now = time.Hour + time.Duration(tenths)*time.Second
@@ -204,5 +208,38 @@ func TestResendsThatLieUnreadAfterADrainFollowNothing(t *testing.T) {
 	}
 	if sentAt := s.unanswered[0].SentAt(); sentAt != s.at(1).now {
 		t.Errorf("it counts as sent at %v, and not at the drain's end", sentAt-time.Hour)
+	}
+}
+
+func TestOldWritesOfAHalfClosedClientRunWhileItsRepliesLeave(t *testing.T) {
+	const pace = call.LateWrite / 2
+	for name, end := range map[string]func(*scene){
+		"a stall": func(s *scene) { s.now += call.LateWrite },
+		"a reset": func(s *scene) { s.pipe.Disconnect() },
+	} {
+		s := newScene().arrive()
+		s.pipe.HangUp(s.now)
+		for i := range 10 {
+			if !s.write() {
+				t.Fatalf("write %d is dropped", i)
+			}
+			s.now += pace
+			s.answer(command.NotRefused)
+		}
+		if end(s); s.write() {
+			t.Errorf("an old write starts after %s", name)
+		}
+	}
+}
+
+// Input that a full socket has kept out may have been sent long ago, by a client that has left since.
+func TestInputBehindAFullSocketIsAsOldAsTheLastSignOfItsClient(t *testing.T) {
+	s := newScene().arrive()
+	s.hasUnread, s.hiddenFor = true, 3*time.Second
+	s.at(3).pipe.BeforeSending(s.now, true)
+	s.pipe.AfterSending()
+	s.pipe.HangUp(s.now)
+	if s.pipe.Consume(1); s.write() {
+		t.Error("the write counts as young")
 	}
 }

@@ -77,8 +77,10 @@ type request struct {
 	group int
 
 	// putOffSince is when the owner last fell behind, before the request arrived, if the client may have been kept from sending it.
-	arrived, putOffSince, dispatched, logged, ran, returned, left moment
-	reply                                                         command.Refusal
+	arrived, putOffSince, dispatched, logged, ran, returned, sent, left moment
+	// cancelled is when the pipeline gave it up.
+	cancelled moment
+	reply     command.Refusal
 	// byPipeline says that the pipeline refused it, and dropped that this was for its client's leaving.
 	byPipeline, dropped, inDrain, renamed bool
 	expiredAt                             time.Duration
@@ -279,6 +281,7 @@ func (w *world) dispatch(r *request) {
 		refusal = p.Admit(c)
 	}
 	if refusal.Kind != command.NotRefused {
+		r.cancelled = w.moment()
 		w.refuse(r, refusal)
 		return
 	}
@@ -326,7 +329,7 @@ func (w *world) flush() {
 		if verdict == NotYet {
 			break
 		}
-		if r.renamed, w.sent = verdict == AsUnknown, w.sent+1; w.pipe.Sent(w.now) {
+		if r.sent, r.renamed, w.sent = w.moment(), verdict == AsUnknown, w.sent+1; w.pipe.Sent(w.now) {
 			w.refusalsEnd = w.sent
 		}
 		w.pipe.Release(c)
@@ -428,6 +431,7 @@ func requestOf(c *Command) *request { return c.Owner.(*request) }
 func (w *world) Send(c *Command) { w.passOn(requestOf(c)) }
 
 func (w *world) Refuse(c *Command, reason command.Error) {
+	requestOf(c).cancelled = w.moment()
 	w.mail = append(w.mail, func() { w.refuse(requestOf(c), Refusal{Kind: reason.Refusal()}) })
 }
 
@@ -436,7 +440,10 @@ func (w *world) Expire(c *Command) bool {
 	return true
 }
 
-func (w *world) Cancel(c *Command) { c.Abandoned.Store(true) }
+func (w *world) Cancel(c *Command) {
+	requestOf(c).cancelled = w.moment()
+	c.Abandoned.Store(true)
+}
 
 func (*world) Claim(*Command, bool, bool) Claim { return NotReady }
 

@@ -94,6 +94,8 @@ func (h *handler) role() topology.Role {
 //     the writes that follow it by AFTER, since its first attempt may yet arrive and run.
 //   - BY time [NOW]: later writes are refused if they are read after that time of the cluster's, unless it is 0. With NOW, what
 //     counts is when this command is read. It replies like TIME.
+//   - LEASE asOf until: from the first of these on, a write that was read in time, and is still not in the log at its time of BY,
+//     is held. Each lets those whose time had ended by asOf start until the second time. It replies like TIME.
 //
 // Commands under way:
 //
@@ -157,6 +159,8 @@ func (h *handler) extension(op *conn.Call, parsed *command.Command) {
 		op.Answer(resp.AppendOK(op.Reply.Body))
 	case subcommand == "by" && (len(args) == 3 || len(args) == 4 && command.IsWord(args[3], "now")):
 		withTag(op, args[2], func(op *conn.Call, unixMilli int64) { h.limitStart(op, unixMilli, len(args) == 4) })
+	case subcommand == "lease" && len(args) == 4:
+		h.takeLease(op, args[2:])
 	case subcommand == "probe" && len(args) == 2:
 		h.probe = op.Number + 1
 		op.Answer(resp.AppendOK(op.Reply.Body))
@@ -205,7 +209,7 @@ func (h *handler) extension(op *conn.Call, parsed *command.Command) {
 	case subcommand == "partition" && len(args) >= 4:
 		h.runOnPartition(op, args[2], args[3:], h.relaysPartition(args))
 	default:
-		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "PIPELINE, TAGGED, RUNS, AGAIN, BY, PIECES, MORE, CANCEL, EXPIRE, URGE, TIME, ROUTES, WATCH, EDGES, EDGE, PARK, RELAY and PARTITION"))
+		op.Answer(session.AppendBadSubcommand(op.Reply.Body, args, "PIPELINE, TAGGED, RUNS, AGAIN, BY, LEASE, PIECES, MORE, CANCEL, EXPIRE, URGE, TIME, ROUTES, WATCH, EDGES, EDGE, PARK, RELAY and PARTITION"))
 	}
 }
 
@@ -273,7 +277,9 @@ func (h *handler) runOnPartition(op *conn.Call, id []byte, args [][]byte, relays
 		h.authorizeProbe(op, &parsed)
 		op.IsProbe = op.Number == h.probe && !parsed.Writes()
 		h.routeToPartition(op, clustermap.PartitionID(partition))
-		op.SubmitCommand(&parsed)
+		if op.TakeTurn() && op.Admit(op.Slot, op.Partition) == command.NotRefused {
+			op.SubmitCommand(&parsed)
+		}
 	}
 }
 

@@ -18,9 +18,8 @@ type handler struct {
 	conn   *conn.Conn
 	// probe is the latest command that TALLOW PROBE has announced.
 	probe uint64
-	// startBy is when the connection's writes come too late, or zero.
-	startBy time.Duration
-	// roundsStartBy is the same in the cluster's time. It holds for the rounds that are parked already too.
+	start startLimit
+	// roundsStartBy is its time as the cluster counts. It holds for the rounds that are parked already too.
 	roundsStartBy atomic.Int64
 	// relaying is nil until the node first serves the connection as an edge.
 	relaying *relaying
@@ -167,6 +166,7 @@ func (h *handler) routeToKey(op *conn.Call, key []byte) bool {
 		op.Shed()
 	default:
 		op.AtBackup = h.readsAtBackup(op.Partition)
+		h.limit(op)
 		return true
 	}
 	return false
@@ -195,4 +195,5 @@ func (h *handler) routeAnywhere(op *conn.Call) bool {
 func (h *handler) routeToPartition(op *conn.Call, partition clustermap.PartitionID) {
 	op.Partition = partition
 	op.Slot, _ = partition.Slots(h.server.partitionCount())
+	h.limit(op)
 }

@@ -51,7 +51,10 @@ type Request struct {
 	// Abandoned may be set by the submitter at any time, once the client has stopped waiting.
 	// The core then refuses the request rather than start it.
 	Abandoned atomic.Bool
-	// Urgent may be set likewise, once long replies can't be sent until this one has been.
+	// Lease is set for a write that may be a plain one. That starts after StartBy only under the lease.
+	Lease   *Lease
+	StartBy time.Duration
+	// Urgent may be set like Abandoned, once long replies can't be sent until this one has been.
 	Urgent atomic.Bool
 	// Impatient may be set likewise, if its client would repeat other writes by sending it again.
 	Impatient atomic.Bool

@@ -1,0 +1,156 @@
+package conn
+
+import (
+	"time"
+
+	"lanternfall.example/tallow/internal/front/pipeline"
+	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/command"
+)
+
+// A hang-up reaches a socket only behind all of its client's input, so a full socket is no sign that a client is there. Three things are:
+//
+//   - a socket that has had room for a round trip,
+//   - a reply that left a round trip ago, since a client that has closed answers that with a reset,
+//   - and output that waits for the client, for the same reason.
+//
+// A connection that is held up and has none of these reads ahead to find out (readahead.go). If that takes more memory than
+// it may have, its pipeline treats the client as gone until there is a sign again.
+
+const (
+	// roundTrip is taken for that of any client.
+	roundTrip = 100 * time.Millisecond
+	// lookAgain is the pause between two looks.
+	lookAgain = 25 * time.Millisecond
+	// longStall is how long a pipeline with plain writes stands still before it is read ahead. One with a pop or wait has readAheadAfter.
+	longStall = 250 * time.Millisecond
+)
+
+// signs has what a connection has noticed of its client. Each is a time, or zero.
+type signs struct {
+	// fullAt is when the socket last may have been full.
+	fullAt time.Duration
+	// readAt is that of the latest turn with input, in which so many bytes came.
+	readAt    time.Duration
+	readBytes int
+	// repliedAt is that of some output, and provenAt that of earlier output which has drawn no reset.
+	repliedAt, provenAt time.Duration
+	// lookingSince is when the first of the looks was made that have found nothing out, and lookedAt the last.
+	lookingSince, lookedAt time.Duration
+}
+
+func (s *signs) noteRead(now time.Duration, bytes int) {
+	if s.readAt != now {
+		s.readAt, s.readBytes = now, 0
+	}
+	if s.readBytes += bytes; s.readBytes >= leastWindow {
+		s.fullAt = now
+	}
+}
+
+func (s *signs) noteOutput(now time.Duration) {
+	if now-s.repliedAt >= roundTrip {
+		s.provenAt, s.repliedAt = s.repliedAt, now
+	}
+}
+
+// seenAt returns when the client was last known to be there, given the bytes that wait in its socket now.
+func (c *Conn) seenAt(unread int) time.Duration {
+	s, now := &c.ahead.signs, c.Now()
+	if unread >= leastWindow {
+		s.fullAt = now
+	}
+	switch {
+	case s.fullAt == 0, now-s.fullAt >= roundTrip, c.IsCongested():
+		return now
+	case now-s.repliedAt >= roundTrip:
+		return max(c.pipe.Earliest(), s.repliedAt)
+	}
+	return max(c.pipe.Earliest(), s.provenAt)
+}
+
+// look tells the pipeline whether the client is there, has left or is hidden. It reports false if it can't say yet, and then reads ahead.
+func (c *Conn) look() (isSure bool) {
+	s, now := &c.ahead.signs, c.Now()
+	if !c.HasLeft() {
+		c.socket.LookForHangUp() // this process may have been paused
+	}
+	if c.HasLeft() {
+		return true
+	}
+	if c.pipe.NoteSeen(now, c.seenAt(c.socket.UnreadBytes())); c.pipe.IsSeen(now) {
+		s.lookingSince = 0
+		return true
+	}
+	if s.lookingSince == 0 || now-s.lookedAt >= call.LateWrite {
+		s.lookingSince = now
+	}
+	s.lookedAt = now
+	if c.hasMemoryAhead() && now-s.lookingSince < call.LateWrite {
+		c.Touch()
+		return false
+	}
+	c.pipe.LoseSight(now)
+	return true
+}
+
+// AfterLook runs a function on the connection's worker, once the commands that its client no longer wants have been cancelled.
+// Any goroutine may call it.
+func (c *Conn) AfterLook(then func()) {
+	c.Post(func() {
+		if !c.look() {
+			time.AfterFunc(lookAgain, func() { c.AfterLook(then) })
+			return
+		}
+		c.pipe.Tick(c.Now())
+		c.Touch()
+		then()
+	})
+}
+
+// Clock returns the function by which [Conn.Now] is read. Any goroutine may call that.
+func (c *Conn) Clock() func() time.Duration { return c.worker.server.host.Clock }
+
+// awaitsLook reports whether a command is an old plain write whose client may have left, and if so pauses the connection.
+func (c *Conn) awaitsLook(parsed *command.Command) bool {
+	mayWrite := parsed.Writes() && parsed.RequestID == nil || parsed.Spec.Is(command.Publishes|command.RunsBlock)
+	if !mayWrite || !c.pipe.NeedsLook(c.Now()) && !c.pipe.IsHidden() || c.look() {
+		return false
+	}
+	c.pauseFor(lookAgain)
+	return true
+}
+
+// pauseFor keeps the next command from being dispatched for some time.
+func (c *Conn) pauseFor(delay time.Duration) {
+	pause := c.NewPart((*Call).Release)
+	pause.HoldBackLaterCommands()
+	c.worker.After(delay, func() { pause.Answer(nil) })
+}
+
+// readsForHangUp reports whether a connection that is held back should be read, so that a hang-up can reach it.
+func (c *Conn) readsForHangUp() bool {
+	s, now, head := &c.ahead.signs, c.Now(), c.pipe.Next()
+	switch {
+	case c.Tagged() || c.HasLeft():
+		return false
+	case s.lookingSince != 0 && now-s.lookedAt < longStall && c.hasMemoryAhead():
+		return true
+	case head == nil || c.pipe.UnderWay() == 0 || !c.pipe.HasPlainWrite() && !c.HasWaits():
+		return false
+	}
+	wait := longStall
+	if head.Removes || head.Is(pipeline.Blocking) {
+		wait = readAheadAfter
+	}
+	if left := max(c.sentLastAt, head.DispatchedAt) + wait - now; left > 0 {
+		c.touchIn(left)
+		return false
+	}
+	if c.hasMemoryAhead() {
+		return true
+	}
+	c.look()
+	c.touchIn(roundTrip)
+	return false
+}
