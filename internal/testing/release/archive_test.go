@@ -25,7 +25,8 @@ import (
 var write = flag.String("write", "", "write testdata/NAME.tar.zst with this version")
 
 // An archive holds the folders c1 to c3 and n1 to n3 of a cluster that was killed,
-// a backup taken just after, and what both must contain. From release 0.3 it also has what `tallow archive` stored.
+// a backup taken just after, and what both must contain. From release 0.3 it also has what `tallow archive` stored,
+// and from 0.5 a standby's folders.
 const (
 	archiveSuffix = ".tar.zst"
 	backupDir     = "backup"
@@ -55,6 +56,11 @@ type contents struct {
 	User                 string
 	// OpenPop is the key of a provisional pop that has no verdict. Releases from 0.4 on leave one.
 	OpenPop string
+	// The rest is from release 0.5 on. Kept has the requests and blocks under kept IDs, which are forgotten after KeptUntil.
+	HasFeed    bool
+	FedRecords int64
+	Kept       *contents
+	KeptUntil  time.Time
 }
 
 // A request is an increment by one that was made under an ID.
@@ -80,12 +86,14 @@ func TestWriteArchive(t *testing.T) {
 	}
 	disk, err := vfs.Default.GetDiskUsage(t.TempDir())
 	check(t, err)
-	smallGrants := fmt.Sprint("TALLOW_DISK_RESERVE=", disk.AvailBytes>>20-384, "MiB")
+	smallGrants := fmt.Sprint("TALLOW_DISK_RESERVE=", disk.AvailBytes>>20-512, "MiB")
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Env: append([]string{smallGrants}, lastingIDs...)})
 	c := sample.Connect(t, cluster)
 	want := contents{Versions: map[string]int64{}}
+	want.addFeed(cluster)
 	want.add(t, c, 1, "stored:")
 	want.addServices(t, c, "stored:")
+	want.addLevel6(t, c, "stored:")
 	for _, node := range cluster.Nodes {
 		restartAs(cluster, node.Binary, node) // a clean stop flushes its store
 	}
@@ -93,23 +101,29 @@ func TestWriteArchive(t *testing.T) {
 	cluster.MustRun("archive", "--once", filepath.Join(dir, historyDir))
 	want.add(t, c, 2, logOnlyPrefix)
 	want.addServices(t, c, logOnlyPrefix)
+	want.addLevel6(t, c, logOnlyPrefix)
 	want.addDependentEntries(t, c, cluster, cluster.Nodes[0], logOnlyPrefix)
 	want.addOpenPop(t, c, cluster)
 	want.addUnbackedUp(t, c, cluster)
 	cluster.KillAll() // before the next flush, as TestArchiveCoversEveryFormat checks
-	for _, p := range members(cluster) {
-		check(t, os.CopyFS(filepath.Join(dir, p.Name), os.DirFS(p.Dir)))
-	}
+	copyFolders(t, cluster, dir)
 
 	cluster.StartAll()
 	cluster.WaitHealthy()
 	want.checkUnbackedUp(t, c, cluster)
 	cluster.MustRun("archive", "--once", filepath.Join(dir, historyDir))
 	cluster.MustRun("backup", filepath.Join(dir, backupDir)) // which waits a minute for the open pop's verdict
+	saveStandby(t, startStandby(t, cluster), dir)
 	file, err := os.Create(filepath.Join(dir, contentsFile))
 	check(t, err)
 	check(t, gob.NewEncoder(file).Encode(want), file.Close())
 	pack(t, dir, filepath.Join("testdata", *write+archiveSuffix))
+}
+
+func copyFolders(t *testing.T, cluster *testcluster.Cluster, dir string) {
+	for _, p := range members(cluster) {
+		check(t, os.CopyFS(filepath.Join(dir, p.Name), os.DirFS(p.Dir)))
+	}
 }
 
 // add writes keys of every type in every encoding, with expiry, freezes and request IDs.
@@ -143,6 +157,9 @@ func (want *contents) check(t *testing.T, c *client.Client) map[string]int64 {
 
 func (want *contents) checkKnown(t *testing.T, c *client.Client) map[string]int64 {
 	t.Helper()
+	if time.Now().Before(want.KeptUntil) { // after that, the stores' digests still show that they are read as they were
+		want.Kept.checkKnown(t, c)
+	}
 	for _, block := range want.Blocks {
 		if reply := block.send(t, c); !slices.Equal(reply, block.Reply) {
 			t.Errorf("the retry of %q got %.40q", block.Commands, reply)

@@ -13,16 +13,19 @@ import (
 
 // The cluster may yet go back, so the last release must read what this one's tools write meanwhile, whichever nodes they ask.
 func TestLastReleaseRestoresWhatWasSavedDuringAnUpgrade(t *testing.T) {
-	t.Parallel()
+	eachRollingRelease(t, saveDuringAnUpgrade)
+}
+
+func saveDuringAnUpgrade(t *testing.T, from release) {
 	current := testcluster.Binary(t)
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Binary: lastRelease.program(t)})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Binary: from.program(t)})
 	c, keys := sample.Connect(t, cluster), sample.Keys(1, "", 6, 300)
 	sample.Write(t, c, keys)
 	restartAs(cluster, current, cluster.Nodes[0])
 	cluster.MustRun("move", "--partition", "0", "--to", cluster.Nodes[0].Name)
-	// An archive would store the names of open pops, which the last release does not know.
-	if cut, err := askAsTool(t.Context(), cluster.Nodes[0], clustermap.NewestLevel, transfer.VerbEnds, transfer.VerbRelease); err != nil || cut.Outcome != transfer.Done || cut.Number == transfer.NamesPops {
-		t.Errorf("at level 5 a cut is %+v (%v)", cut, err)
+	// An archive would store the names of open pops, which release 0.4 does not know.
+	if cut, err := askAsTool(t.Context(), cluster.Nodes[0], clustermap.NewestLevel, transfer.VerbEnds, transfer.VerbRelease); err != nil || cut.Outcome != transfer.Done || (cut.Number == transfer.NamesPops) != (from.level >= clustermap.Level6) {
+		t.Errorf("at level %d a cut is %+v (%v)", from.level, cut, err)
 	}
 
 	backup, archive := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "archive")

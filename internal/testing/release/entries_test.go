@@ -105,6 +105,7 @@ func (want *contents) addDependentEntries(t *testing.T, c *client.Client, cluste
 		check(t, err)
 		witness.Pause() // so that the copy is as after a crash
 		copied := filepath.Join(t.TempDir(), "log")
+		defer os.RemoveAll(copied) // the disk may have little to spare
 		err = os.CopyFS(copied, os.DirFS(filepath.Join(witness.Dir, "log")))
 		witness.Resume()
 		check(t, err)

@@ -12,7 +12,7 @@ import (
 
 func TestFunctionsNameTheLevelWhileAnOldNodeKeepsTheLibraries(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Binary: lastRelease.program(t)})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Binary: release04.program(t)})
 	upgraded := cluster.Nodes[0]
 	restartAs(cluster, testcluster.Binary(t), cluster.Controllers...)
 	restartAs(cluster, testcluster.Binary(t), upgraded)

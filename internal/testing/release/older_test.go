@@ -42,7 +42,7 @@ func TestOlderReleasesAreRefusedAndChangeNothing(t *testing.T) {
 	for _, old := range programs {
 		expectRefusal(t, "from a newer Tallow", old, nil, "restore", "--check", backup)
 	}
-	for _, old := range append(programs, lastRelease.program(t)) {
+	for _, old := range append(programs, release04.program(t), lastRelease.program(t)) {
 		for _, arguments := range [][]string{
 			{"status"}, {"init", "--nodes", "3"}, {"drain", "n1"}, {"rebalance"}, {"recover", "--accept-data-loss"}, {"backup", backup + "2"}, {"restore", "--abandon"},
 		} {

@@ -60,16 +60,21 @@ func noteEnded(t *testing.T, dir string) {
 	}
 }
 
+func startOnFolders(t *testing.T, dir string) *testcluster.Cluster {
+	cluster := testcluster.New(t, testcluster.Options{})
+	for _, p := range members(cluster) {
+		check(t, os.Rename(filepath.Join(dir, p.Name), p.Dir))
+	}
+	for _, node := range cluster.Nodes {
+		noteEnded(t, node.Dir)
+	}
+	cluster.StartAll()
+	return cluster
+}
+
 func TestDataFoldersOpenWhole(t *testing.T) {
 	eachArchive(t, func(t *testing.T, dir string, want contents) {
-		cluster := testcluster.New(t, testcluster.Options{})
-		for _, p := range members(cluster) {
-			check(t, os.Rename(filepath.Join(dir, p.Name), p.Dir))
-		}
-		for _, node := range cluster.Nodes {
-			noteEnded(t, node.Dir)
-		}
-		cluster.StartAll()
+		cluster := startOnFolders(t, dir)
 		acceptLongStop(t, cluster)
 		cluster.WaitHealthy()
 		c := sample.Connect(t, cluster)
@@ -77,6 +82,7 @@ func TestDataFoldersOpenWhole(t *testing.T) {
 		if versions := want.check(t, c); !maps.Equal(versions, want.Versions) {
 			t.Errorf("the versions are %v, want %v", versions, want.Versions)
 		}
+		want.checkFeedGoesOn(t, c)
 		expectNothingSetAside(t, cluster)
 	})
 }
@@ -139,6 +145,7 @@ var releasedContent = map[string]struct{ stream, digests uint64 }{
 	"v2": {0x22612cb8987a8258, 0xc16d115550200010},
 	"v3": {0xd76b28bd267f6c65, 0xdc43419eb5816c8c},
 	"v4": {0x5edea3dbf9c5b1a1, 0x4a3c5b0cfc6e1cce},
+	"v5": {0x105a0d727d0aa8b3, 0xb72bc96cc3c5994},
 }
 
 func TestStoredValuesKeepTheirBytesAndDigests(t *testing.T) {
@@ -157,7 +164,13 @@ func TestStoredValuesKeepTheirBytesAndDigests(t *testing.T) {
 
 func TestLogTailsHoldDependentEntriesAndAnOpenPop(t *testing.T) {
 	t.Parallel()
-	dir, want := unpack(t, filepath.Join("testdata", "v4"+archiveSuffix))
+	for _, name := range []string{"v4", "v5"} {
+		t.Run(name, func(t *testing.T) { checkLogTails(t, name) })
+	}
+}
+
+func checkLogTails(t *testing.T, name string) {
+	dir, want := unpack(t, filepath.Join("testdata", name+archiveSuffix))
 	tails := readLog(t, filepath.Join(dir, "n1", "log"))
 	core := storetest.Open(t, records.Options{FS: vfs.Default, Dir: filepath.Join(dir, "n1", "store")})
 	for p, entries := range tails { // only what the store lacks is replayed

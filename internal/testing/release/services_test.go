@@ -78,15 +78,15 @@ func (want *contents) checkAnswers(t *testing.T, c *client.Client) {
 
 const userPassword = "an analyst's password"
 
-// addUnbackedUp leaves what only the folders hold: a user, a block that has committed and not finished, and one that is undecided.
+// addUnbackedUp leaves what only the folders hold: a user, a block and a match that have committed and not finished, and a block that is undecided.
 // The cluster must be killed before it sweeps their locks.
 func (want *contents) addUnbackedUp(t *testing.T, c *client.Client, cluster *testcluster.Cluster) {
 	want.User = "analyst"
 	sample.Do(t, c, "ACL", "SETUSER", want.User, "on", ">"+userPassword, "%R~stored:*", "+@read", "+@connection", "+cluster", "+writeversion")
 	nodes := redis.NewClusterClient(&redis.ClusterOptions{Addrs: cluster.Seeds()})
 	defer nodes.Close()
-	want.Committed, want.Undecided = []string{"won0", "won1"}, []string{"lost0", "lost1"}
-	for i, keys := range [][]string{want.Undecided, want.Committed} {
+	want.Committed, want.Undecided = []string{"won0", "won1", "open0", "open1"}, []string{"lost0", "lost1"}
+	for i, keys := range [][]string{want.Undecided, want.Committed[:2], want.Committed[2:]} {
 		increments := make([]command.Command, len(keys))
 		for i, key := range keys {
 			increments[i], _ = command.Parse(bytes.Fields([]byte("INCR " + key)))
@@ -105,10 +105,14 @@ func (want *contents) addUnbackedUp(t *testing.T, c *client.Client, cluster *tes
 				t.Fatalf("a step on %s ended in %v", keys[i], got.Outcome)
 			}
 		}
-		send(twophase.Prepare, 1, twophase.Agreed)
-		if i == 1 {
+		vote, decision := twophase.Agreed, twophase.Committed
+		if step.IsOpen = i == 2; step.IsOpen {
+			vote, decision = twophase.Opened, twophase.Ordered
+		}
+		send(twophase.Prepare, 1, vote)
+		if i > 0 {
 			step.Writers, step.Around = []clustermap.Slot{clustermap.SlotOf(keys[1])}, [][]byte{resp.AppendOK(nil)}
-			send(twophase.Decide, 0, twophase.Committed)
+			send(twophase.Decide, 0, decision)
 		}
 	}
 }

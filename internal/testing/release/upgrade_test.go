@@ -34,8 +34,9 @@ type release struct {
 var (
 	release02 = release{commit: "0cd3c24", level: clustermap.Level3}
 	release03 = release{commit: "c65b260", level: clustermap.Level4}
-	// The upgrade must roll from lastRelease.
-	lastRelease = release{commit: "2c5a9e10", level: clustermap.Level5}
+	// The upgrade must roll from these two.
+	release04   = release{commit: "2c5a9e10", level: clustermap.Level5}
+	lastRelease = release{commit: "0c1cd5c5", level: clustermap.Level6}
 )
 
 // building has parallel tests wait for one build of a release.
@@ -150,16 +151,28 @@ func refillBySnapshots(t *testing.T, c *client.Client, cluster *testcluster.Clus
 	cluster.WaitHealthy()
 }
 
-func TestUpgradeRollsAndCanBeUndone(t *testing.T) {
+// eachRollingRelease runs a test for each release from which the upgrade rolls.
+func eachRollingRelease(t *testing.T, test func(t *testing.T, from release)) {
 	t.Parallel()
-	frugal := lastRelease
+	for _, from := range []release{release04, lastRelease} {
+		t.Run(from.commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, from)
+		})
+	}
+}
+
+func TestUpgradeRollsAndCanBeUndone(t *testing.T) { eachRollingRelease(t, rollAndUndo) }
+
+func rollAndUndo(t *testing.T, from release) {
+	frugal := from
 	frugal.hasSmallGrants = true
-	old, current := lastRelease.program(t), testcluster.Binary(t)
+	old, current := from.program(t), testcluster.Binary(t)
 	settings := append([]string{"TALLOW_KEEP_LOG=1MiB", "TALLOW_AUDIT_INTERVAL=1s"}, lastingIDs...)
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: partitions, Binary: old, Gateway: true, Env: settings})
 	c := sample.ConnectWith(t, client.Options{Seeds: cluster.Seeds()})
 	recorder, err := history.Start(history.Options{
-		Seeds: cluster.Seeds(), Gateway: cluster.Gateway.Addr, Clients: 8, Pause: 10 * time.Millisecond, Seed: 1, IDRetention: idRetention, NoKeptIDs: true,
+		Seeds: cluster.Seeds(), Gateway: cluster.Gateway.Addr, Clients: 8, Pause: 10 * time.Millisecond, Seed: 1, IDRetention: idRetention, NoKeptIDs: from.level < clustermap.Level6,
 	})
 	check(t, err)
 	defer recorder.Stop()
@@ -167,6 +180,12 @@ func TestUpgradeRollsAndCanBeUndone(t *testing.T) {
 	add := func(seed uint64, prefix string) {
 		want.add(t, c, seed, prefix)
 		want.addServices(t, c, prefix)
+		if want.HasFeed {
+			want.addLevel6(t, c, prefix)
+		}
+	}
+	if from.level >= clustermap.Level6 {
+		want.addFeed(cluster)
 	}
 	add(1, "old:")
 	var load sync.WaitGroup
@@ -193,7 +212,7 @@ func TestUpgradeRollsAndCanBeUndone(t *testing.T) {
 	want.checkOn(t, c, cluster, laggard)
 	refillBySnapshots(t, c, cluster, others[0])
 	awaitAudits(t, laggard)
-	check(t, expectLevel(cluster, lastRelease.level))
+	check(t, expectLevel(cluster, from.level))
 
 	// The old build opens the folders of the new one, after a stop and after a crash.
 	add(3, "undone:")

@@ -14,25 +14,25 @@ import (
 // A process takes a user whose rules it can't read for one without rights. Gateways are upgraded after the level has risen.
 func TestUsersSurviveAMixedCluster(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Binary: lastRelease.program(t), Gateway: true})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Binary: release04.program(t), Gateway: true})
 	var users []string
 	addUsers := func(prefix string, known clustermap.Level) {
 		direct := redis.NewClient(&redis.Options{Addr: cluster.Nodes[0].Addr, ReadTimeout: -1})
 		defer direct.Close()
 		for _, spec := range command.All() {
-			if spec.Level < lastRelease.level || spec.Level > known {
+			if spec.Level < release04.level || spec.Level > known {
 				continue
 			}
 			for _, rule := range []string{"+" + spec.Name, "-" + spec.Name, "(+" + spec.Name + "|key)"} {
 				users = append(users, prefix+rule)
 				check(t, direct.Do(t.Context(), "ACL", "SETUSER", prefix+rule, "on", ">secret", "+@all").Err())
-				if err := direct.Do(t.Context(), "ACL", "SETUSER", prefix+rule, rule).Err(); err != nil && spec.Level == lastRelease.level {
+				if err := direct.Do(t.Context(), "ACL", "SETUSER", prefix+rule, rule).Err(); err != nil && spec.Level == release04.level {
 					t.Errorf("the rule %s got %v", rule, err)
 				}
 			}
 		}
 	}
-	addUsers("old", lastRelease.level)
+	addUsers("old", release04.level)
 	restartAs(cluster, testcluster.Binary(t), members(cluster)...)
 	testcluster.Eventually(t, func() error { return expectLevel(cluster, clustermap.NewestLevel) })
 	addUsers("new", clustermap.NewestLevel)
@@ -50,7 +50,7 @@ func TestUsersSurviveAMixedCluster(t *testing.T) {
 // Whichever node takes a change stores all the users anew.
 func TestOldNodeKeepsTheRulesThatANewNodeHasStored(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Partitions: 2, Binary: lastRelease.program(t)})
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 2, Binary: release04.program(t)})
 	restartAs(cluster, testcluster.Binary(t), cluster.Nodes[0])
 	change := func(node *testcluster.Process, user, rules string) []string {
 		direct := redis.NewClient(&redis.Options{Addr: node.Addr, ReadTimeout: -1})
@@ -62,7 +62,7 @@ func TestOldNodeKeepsTheRulesThatANewNodeHasStored(t *testing.T) {
 	}
 	grant := "on >secret +@" + strings.Join(command.Categories, " +@")
 	for _, spec := range command.All() {
-		if spec.Level <= lastRelease.level {
+		if spec.Level <= release04.level {
 			grant += strings.Join(append([]string{" +" + spec.Name}, spec.Subcommands()...), " +"+spec.Name+"|")
 		}
 	}
