@@ -170,6 +170,14 @@ var oneID = []scene{
 		b.expect(b.order("block", message, "INCR @"), `0\D+1`)
 		b.expect(b.order("block", message, "INCR @"), `0\D+1`)
 	}},
+	{name: "a block under ONCEKEY", play: func(b bench) {
+		token := strings.Repeat("receipt", 20)
+		b.expectDespite(lostWrite, b.order("block", "ONCEKEY @ "+token+" KEEP 600", "INCR @"), `\D+1\D*`)
+		b.expect(b.order("block", "ONCE "+client.KeptRequestID(token, time.Hour)+" ONCEKEY @", "INCR @"), `\D+1\D*`)
+		for range 2 {
+			b.expect(b.order("block", "ONCEKEY @ short KEEP 600", "INCR @"), `\D+2\D*`)
+		}
+	}},
 	{name: "a user who may not send EXISTS", play: func(b bench) {
 		b.asUser().expectDespite(lostWrite, b.order("block", "PUBLISH @ news", "INCR @"), `0\D+1`)
 	}},

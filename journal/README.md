@@ -101,6 +101,7 @@ The sections below list every page by topic. [bugs/](bugs) has a page for each b
 - [collection-storage](collection-storage.md): Changes gather in layers, which are written to Pebble behind the core.
 - [private-transactions](private-transactions.md): Each partition has its own transaction and change set.
 - [request-ids](request-ids.md): IDs are kept in pages by their time, with one index for the node.
+- [owners-of-ids](owners-of-ids.md): A stored reply has an owner only where no node can check the request.
 - [kept-request-ids](kept-request-ids.md): `ONCEKEY` is an ordinary first command, and its undated IDs lie on disk in buckets by expiry.
 - [cold-data](cold-data.md): Name filters, bundles and blob files make cold data cheap.
 - [cold-hour](cold-hour.md): Garbage is freed early where that is cheap, and cold reads are a quarter of the p99.

@@ -12,4 +12,4 @@
 
 **Wrong guesses.** The first version stored every referral under the block's fingerprint. But a block that `WATCH` has stopped may keep its ID for other commands, which would then have got `IDREUSED`. So a watched block's referral has a fixed fingerprint, and a coordinator that gets `IDREUSED` looks once more with that. The simulator then showed, at seed 121, that the second look is needed the other way round too: a retry may try to store such a referral where the block has already committed.
 
-**What is left.** Every referral now has that fingerprint. Other commands after a failed watch or a refusal are referred back, unless they lie in one slot: [N39](bugs/N39.md). [L50](bugs/L50.md) and [N40](bugs/N40.md) were mistakes in what a referral stores.
+**What is left.** Every referral now has that fingerprint. Other commands after a failed watch or a refusal are referred back, and those of one slot are handed to a coordinator for that: [N39](bugs/N39.md). A kept referral is [prolonged](bugs/referral-expires-first.md) by each attempt, and a transaction [stores three at most](bugs/endless-referrals.md). [L50](bugs/L50.md) and [N40](bugs/N40.md) were mistakes in what a referral stores.

@@ -91,9 +91,24 @@ func newOwn(ctx context.Context, args ...any) *request {
 }
 
 func newBlock(ctx context.Context, table *table, queued []redis.Cmder, commands [][]any, number int) *request {
+	if len(commands) > 0 {
+		commands[0] = underOnce(commands[0])
+	}
 	r := &request{result: redis.NewRawCmd(ctx, "EXEC"), commands: commands, block: &block{queued: queued}, number: number}
 	r.classify(table)
 	return r
+}
+
+// underOnce writes the ONCEKEY that begins a block under ONCE, as the server does.
+// Any other command stays as it is, and so does one that the server is to refuse.
+func underOnce(first []any) []any {
+	if len(first) == 0 || !strings.EqualFold(text(first[0]), "oncekey") {
+		return first
+	}
+	if parsed, err := parse(first); err == nil {
+		return []any{"ONCE", string(parsed.RequestID), first[0], first[1]}
+	}
+	return first
 }
 
 // guard gives a block its guards, and then its ID, which may belong to one of their keys.

@@ -18,7 +18,8 @@ import (
 
 const libraryChunkName = "user_function"
 
-const errNoFunction command.Error = "ERR Function not found"
+// ErrNoFunction is the reply to a call of a function that no library has.
+const ErrNoFunction command.Error = "ERR Function not found"
 
 const nameRule = " names can only contain letters, numbers, or underscores(_) and must be at least one character long"
 
@@ -59,7 +60,7 @@ func compileFunction(source string, level clustermap.Level) *Compilation {
 	name, code, _ := strings.Cut(source, "\n")
 	body := strings.IndexByte(code, '\n')
 	if body < 0 {
-		return &Compilation{Failure: errNoFunction, Steps: len(source) / bytesPerStep}
+		return &Compilation{Failure: ErrNoFunction, Steps: len(source) / bytesPerStep}
 	}
 	p, err := compile(code[body:], libraryChunkName, level)
 	if err != nil {
@@ -88,7 +89,7 @@ func (m *machine) runFunction() []byte {
 	case failure != nil:
 		return resp.AppendError(m.out[:0], "ERR Error registering functions: "+m.messageOf(failure))
 	case r.callback == nil:
-		return resp.AppendError(m.out[:0], string(errNoFunction))
+		return resp.AppendError(m.out[:0], string(ErrNoFunction))
 	case r.noWrites:
 		m.forbidden = command.Write | command.Publishes
 	case m.forbidden != 0:
@@ -195,7 +196,7 @@ func ReadLibrary(host Host, code string) (*Library, error) {
 		return nil, refusal
 	}
 	switch {
-	case !errors.Is(failure, errNoFunction): // as it must be, since none was asked for
+	case !errors.Is(failure, ErrNoFunction): // as it must be, since none was asked for
 		return nil, failure
 	case len(library.Functions) == 0:
 		return nil, command.Error("ERR No functions registered")

@@ -1,6 +1,6 @@
 # N39: a referral uses up the ID of a block that did not run
 
-**Fixed for blocks across slots. Open for commands within one slot.**
+**Fixed, but for commands of one slot at a node or in the middle of a pipeline.**
 
 **Found by** the tester of [N30](N30.md)'s fix, which caused it.
 
@@ -19,7 +19,9 @@ The referral of a block without a watch had that block's fingerprint, for the sa
 
 **Cost.** Two more commits for those other commands.
 
-**Open.** Commands within one slot don't pass a coordinator, and still get `IDREUSED`. The client could send them through one after that reply, but they would lose their place in a pipeline. That was not built.
-It would trade a refusal that changes nothing for a write that runs behind later ones. Every true `IDREUSED` would cost the coordinator's commits too, since a node gives the same reply for both, and a client that talks to nodes would gain nothing.
+**Commands within one slot** pass no coordinator, and got `IDREUSED` until release 0.6.0. So did the retry of a block that had run, if only its lost `WATCH` had been on the board, which a tester of blocks (a model) found.
+From level 7 a node words that refusal apart, so a true reuse costs nothing more. The gateway or Go client then hands the request to a coordinator (`client/driver/reused.go`), for about five more commits.
 
-**Tests.** `TestOtherCommandsMayFollowAReferredBlockThatAWatchStopped`, `TestNoOtherCommandsFollowAReferredBlockThatRan`, `TestOtherCommandsMayFollowAReferredBlockThatWasRefused` and `TestOpenBugAReferralRefusesOtherCommandsInOneSlot`.
+**Open.** By then later writes of the same pipeline may have run. So such a request runs only if nothing has been sent behind it, and otherwise only fetches a stored reply. A script that is named by its digest likewise only fetches one. A stock client that talks to nodes can't follow a referral at all.
+
+**Tests.** `TestOtherCommandsMayFollowAReferredBlockThatAWatchStopped`, `TestNoOtherCommandsFollowAReferredBlockThatRan`, `TestOtherCommandsMayFollowAReferredBlockThatWasRefused`, `TestRequestsOfOneSlotFollowAReferral` and `TestOpenBugAReferralRefusesOtherCommandsInOneSlot`.

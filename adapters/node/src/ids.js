@@ -2,9 +2,12 @@
 // So the stem with everyNumber names them all, and a whole pipeline can be repeated under that.
 
 import { AsyncLocalStorage } from "node:async_hooks";
-import { randomBytes } from "node:crypto";
+import { createHash, randomBytes } from "node:crypto";
+
+import { lower } from "./table.js";
 
 /** @import {Request} from "./request.js" */
+/** @import {Args} from "./table.js" */
 
 /** @typedef {{date?: string, name?: string}} Stem It is drawn when an ID is first needed, and again once it has lost its name. */
 
@@ -14,7 +17,30 @@ const everyNumber = ".*";
 export const callersId = new AsyncLocalStorage();
 
 /** @type {<Result>(id: string, work: () => Result) => Result} */
-export const withRequestId = (id, work) => callersId.run(id, work);
+export function withRequestId(id, work) {
+  // A fresh ID in place of a missing one would let the event count twice.
+  if (typeof id !== "string") throw new TypeError(`a request ID must be a string, not ${String(id)}`);
+  return callersId.run(id, work);
+}
+
+const longestKeptName = 100;
+
+/**
+ * Writes the ONCEKEY that begins a block under ONCE, as the server does.
+ * Any other command stays as it is, and so does one that the server is to refuse.
+ * @type {(first: Args) => Args}
+ */
+export function underOnce(first) {
+  const [command, , text = "", option, seconds] = first;
+  if (lower(command) !== "oncekey") return first;
+  if (first.length === 3) return ["ONCE", text, ...first.slice(0, 2)];
+  if (first.length !== 5 || lower(option) !== "keep") return first;
+  const bytes = Buffer.from(text);
+  const isLong = bytes.length > longestKeptName;
+  const name = isLong ? createHash("sha256").update(bytes).digest("hex") : String(bytes);
+  const isText = isLong || bytes.equals(Buffer.from(name)); // as an adapter's ID must be
+  return isText ? ["ONCE", `keep-${String(seconds)}-${name}`, ...first.slice(0, 2)] : first;
+}
 
 /** @type {WeakMap<object, string>} The ID in whose scope a command was queued. Its batch may be sent from another. */
 export const queuedIds = new WeakMap();

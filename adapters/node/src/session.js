@@ -2,7 +2,7 @@
 
 import { Catalog } from "./catalog.js";
 import { reach } from "./failures.js";
-import { callersId, idOfCommand, noteId, queuedIds } from "./ids.js";
+import { callersId, idOfCommand, noteId, queuedIds, underOnce } from "./ids.js";
 import { fixed, Request } from "./request.js";
 import { Rounds } from "./rounds.js";
 import { lower, slotOf } from "./table.js";
@@ -169,6 +169,7 @@ export class Session {
   /** @type {(call: Call, table: Table) => void} */
   #classify({ request, id, watches = [] }, table) {
     if (!request.guards) return request.classify(table, id, []);
+    if (request.commands[0]) request.commands[0] = underOnce(request.commands[0]);
     const [key] = request.commands.flatMap((command) => table.lookup(command)?.keys ?? []);
     const slot = key === undefined ? undefined : slotOf(key);
     const taken = watches.filter((watch) => !watch.hasEnded && concerns(watch, this, slot, (each) => this.rounds.servers.primary(each)));

@@ -11,7 +11,7 @@ from redis.client import EMPTY_RESPONSE, NEVER_DECODE
 from redis.crc import key_slot
 
 from ._engine import Engine
-from ._ids import Stem, id_of_command, names_call
+from ._ids import Stem, id_of_command, names_call, under_once
 from ._request import Request, callers_id, doubt_of_call, effects_of, id_of_call
 from ._routes import Routes
 from ._stages import stages_of
@@ -179,6 +179,7 @@ class Calls:
         commands = [
             self._fixed(a) for a, options in calls if EMPTY_RESPONSE not in options
         ]
+        commands[:1] = map(under_once, commands[:1])
         table = yield from self.engine.table(commands)
         own_id = id_of(calls)
         first = tuple(map(text, commands[0][:2])) if commands else ("",)

@@ -4,10 +4,13 @@ They share a stem, and end with their command's number in the call. So the stem
 with EVERY_NUMBER names them all, and a whole pipeline can be repeated under that.
 """
 
+import hashlib
 import os
 import re
 import time
 from collections.abc import Iterable
+
+from ._table import Args, text
 
 EVERY_NUMBER = ".*"
 # These take the ID of a command and that of a call apart. The first may end with the length of a wait's round.
@@ -77,3 +80,26 @@ def id_of_commands(commands: Iterable[tuple[str | None, int]]) -> str | None:
             ids.add(command_id)
     only = ids.pop() if len(ids) == 1 else None
     return only and ",".join([only, *waits])
+
+
+LONGEST_KEPT_NAME = 100
+
+
+def under_once(first: Args) -> Args:
+    """Write the ONCEKEY that begins a block under ONCE, as the server does.
+
+    Any other command stays as it is, and so does one that the server is to refuse.
+    """
+    words = [text(word).lower() for word in first[:4]]
+    if words[:1] != ["oncekey"]:
+        return first
+    if len(first) == 3:
+        return ("ONCE", first[2], *first[:2])
+    if len(first) != 5 or words[3] != "keep":
+        return first
+    name = first[2] if isinstance(first[2], bytes) else text(first[2]).encode()
+    if len(name) > LONGEST_KEPT_NAME:
+        name = hashlib.sha256(name).hexdigest().encode()
+    if text(name).encode() != name:  # an adapter's ID is text
+        return first
+    return ("ONCE", f"keep-{text(first[4])}-{text(name)}", *first[:2])

@@ -36,6 +36,8 @@ def request_id(value: str) -> Iterator[None]:
 
     An ID serves one write or block for each key.
     """
+    if value is None:  # a fresh ID in its place would let the event count twice
+        raise TypeError("a request ID must be a string, not None")
     token = callers_id.set(value)
     try:
         yield

@@ -134,6 +134,7 @@ func (a *attempt) meetHotBoard(s *share, refusal []byte) {
 }
 
 func (a *attempt) movePivot(s *share) {
+	a.noteDetour(s.slot != clustermap.SlotOf(a.firstKey))
 	if mayBeRetried := a.writes && (a.givenID != nil || !a.HidesOwnID); s != a.pivot() && mayBeRetried &&
 		!broken.Rule("T15 a block with a request ID changes its pivot without a referral") {
 		a.referTo(s)

@@ -54,6 +54,7 @@ func (t *Transaction) answer(result Result) {
 		result.ID = t.referredID
 	}
 	t.answered = true
+	t.noteDetour(false)
 	t.host.Answer(result)
 }
 

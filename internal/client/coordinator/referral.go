@@ -95,6 +95,7 @@ func (a *attempt) followReferral(message string) bool {
 	a.givenID, a.pivotKey = requestid.KeptAsLong(id, a.referredID), key
 	a.isAstray, a.reuse = !a.mayUse(slot), nil
 	a.hasHotPivot = slot != clustermap.SlotOf(a.firstKey)
+	a.noteDetour(a.hasHotPivot)
 	a.retrySparingPivot()
 	return true
 }

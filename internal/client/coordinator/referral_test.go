@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -218,5 +219,48 @@ func TestAnUndeclaredKeyScopesNoID(t *testing.T) {
 	var h boardSlots
 	if reply := h.run(t, "PUBLISH sales 1; EVAL script AT rate; INCR wins"); resp.ErrorMessage(reply) != string(command.ErrUndeclaredScope) || len(h.commits) > 0 {
 		t.Errorf("got %q after the commits %+v", reply, h.commits)
+	}
+}
+
+// The later match would otherwise hold its player until the earlier one had run, and that one would wait for the player.
+func TestNoBlockOpensBeforeItsTurnBehindOneWhosePivotHasMoved(t *testing.T) {
+	var h boardSlots
+	var detours Detours
+	h.boards.note([]byte("board"), heatOf(1<<20), h.Now())
+	h.boards.note([]byte("guild"), cold, h.Now())
+	opensAtOnce := func(lines ...string) (*Transaction, bool) {
+		request := Request{HidesOwnID: true, Boards: &h.boards, OnReady: func() {}, Detours: &detours}
+		for _, line := range lines {
+			request.Commands = append(request.Commands, *parse(bytes.Fields([]byte(line))))
+		}
+		transaction := New(&h, request)
+		h.sent = nil
+		transaction.Start()
+		return transaction, len(h.sent) > 0
+	}
+	moved, movedOpens := opensAtOnce("ZINCRBY guild 1 m", "ZINCRBY board 1 m", "INCR games")
+	later, laterOpens := opensAtOnce("ZINCRBY guild 1 m", "INCR games")
+	if movedOpens || laterOpens {
+		t.Fatalf("before their turns, the first opens: %t, and the second: %t", movedOpens, laterOpens)
+	}
+	moved.Stop(errUnanswered)
+	if turn := later.TakeTurn(true, true); turn != Alone || len(h.sent) != 1 || !later.current.isOpen {
+		t.Errorf("in its turn the second takes the way %d, with %d messages", turn, len(h.sent))
+	}
+	if _, opens := opensAtOnce("ZINCRBY guild 1 m", "INCR games"); !opens {
+		t.Error("a match still waits, though the first has ended")
+	}
+}
+
+func TestOnlyACallersOwnDateGetsIDExpired(t *testing.T) {
+	refusal := command.Error(requestid.Dating{Time: 1}.RefuseExpired())
+	for once, want := range map[string]error{"": errTimeStepped, "ONCE keep-600-a ": errTimeStepped, "ONCE 1799145600000-a ": refusal} {
+		var h boardSlots
+		transaction := New(&h, Request{Commands: []command.Command{*parse(bytes.Fields([]byte(once + "INCR wins"))), *parse(bytes.Fields([]byte("INCR losses")))}})
+		transaction.Start()
+		transaction.misdated = mostMisdated // as when its Decide has gone in a stream
+		if h.sent[0].Receive(Delivery{Err: refusal}); !errors.Is(h.result.Err, want) {
+			t.Errorf("%q got %v", once, h.result.Err)
+		}
 	}
 }

@@ -119,6 +119,9 @@ func (t *Transaction) newAttempt() *attempt {
 		}
 		a.identity = twophase.Identify(id, t.Commands)
 		a.identity.ID, a.identity.Key = text, t.pivotKey
+		if t.Bare && !t.isProgram { // it has come to follow a referral, and must not get the reply of a block of the same command
+			a.identity.Fingerprint = ^a.identity.Fingerprint
+		}
 		if t.User != "" && a.identity.Owner == requestid.Anybody {
 			a.identity.Owner = requestid.Anybody.Of(t.User).Checked()
 		}
@@ -164,9 +167,7 @@ func (a *attempt) begin() {
 		a.avoidCrossing()
 		a.isOpen = canOpen && a.Boards.votingUntil.Load() < a.began.UnixMilli() && a.pivot().isDeferred && !a.reservesPivot() && a.pivotsOnBoard()
 	}
-	if a.isOpen || !a.waitsForTurn(a.advance) {
-		a.advance()
-	}
+	a.advanceInTurn()
 }
 
 func (a *attempt) pivot() *share { return a.shares[0] }

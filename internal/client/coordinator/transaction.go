@@ -31,6 +31,8 @@ type Request struct {
 	Lines     *Lines
 	// OnReady, if set, says that the block is in a pipeline. It is called whenever TakeTurn may have a new answer, and must not block.
 	OnReady func()
+	// Detours is shared by the blocks of that pipeline, and may be nil.
+	Detours *Detours
 	// Interpreter, if set, lets the keys of a script span slots too.
 	Interpreter Interpreter
 }
@@ -131,6 +133,9 @@ func New(host Host, request Request) *Transaction {
 	if t.Crossings == nil {
 		t.Crossings = new(Crossings)
 	}
+	if t.Detours == nil {
+		t.Detours = new(Detours)
+	}
 	if t.Boards == nil {
 		t.Boards = new(Boards)
 	}
@@ -213,12 +218,18 @@ func (t *Transaction) Abandon() {
 // mostMisdated lets the host learn the time, and the eras of the block's partitions. A caller's own ID may stay wrong.
 const mostMisdated = 3
 
+const errTimeStepped command.Error = "TRYAGAIN the cluster's time has just stepped; the block was not run"
+
 // fail ends the transaction, unless another attempt can correct the date of its request IDs.
 func (t *Transaction) fail(err error) {
-	if _, isMisdated := requestid.ParseRefusal(err.Error()); isMisdated && t.misdated < mostMisdated && !t.mayHaveWritten() {
+	switch _, isMisdated := requestid.ParseRefusal(err.Error()); {
+	case !isMisdated || t.mayHaveWritten():
+	case t.misdated < mostMisdated:
 		t.misdated++
 		t.retry(t.nextPause())
 		return
+	case t.givenID == nil || requestid.IsKept(t.givenID): // the date was not the caller's, who must not be told to give up
+		err = errTimeStepped
 	}
 	t.answer(Result{Err: err})
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -28,9 +29,36 @@ const (
 // turns is a transaction's place in a pipeline.
 type turns struct {
 	awaitsTurn bool
+	// isDetour says that it is among its pipeline's Detours.
+	isDetour bool
 	// ready is the attempt that waits for the turn, if any, and goOn what it does then.
 	ready *attempt
 	goOn  func()
+}
+
+// Detours counts the unanswered blocks of one pipeline whose pivots have left their first slots. Such a block needs its keys when its
+// turn comes, and can't share them with the open shares of another pivot. So while there is one, no block opens before its turn.
+type Detours struct{ count atomic.Int32 }
+
+func (t *Transaction) noteDetour(isDetour bool) {
+	if isDetour = isDetour && !t.answered; isDetour && !t.isDetour {
+		t.Detours.count.Add(1)
+	} else if t.isDetour && !isDetour {
+		t.Detours.count.Add(-1)
+	}
+	t.isDetour = isDetour
+}
+
+// advanceInTurn has an attempt that is to open do so at once if it may, and any other wait for its turn.
+func (a *attempt) advanceInTurn() {
+	opens := a.isOpen
+	goOn := func() {
+		a.isOpen = opens
+		a.advance()
+	}
+	if a.isOpen = opens && a.Detours.count.Load() == 0; a.isOpen || !a.waitsForTurn(goOn) {
+		goOn()
+	}
 }
 
 // FitsPipeline reports whether a block can wait for a turn, and whether it is likely to have open shares.

@@ -48,8 +48,8 @@ type Transaction struct {
 }
 
 // InPipeline is for a gateway. Its block across slots then waits for [Transaction.TakeTurn], and calls onReady when that is worth another try.
-func (c Caller) InPipeline(onReady func()) Caller {
-	c.onReady = onReady
+func (c Caller) InPipeline(onReady func(), detours *coordinator.Detours) Caller {
+	c.onReady, c.detours = onReady, detours
 	return c
 }
 
@@ -90,7 +90,7 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 	t.machine = coordinator.New((*host)(t), coordinator.Request{
 		Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.mode == forwarded, User: c.user,
 		Crossings: &c.client.identity.crossings, Boards: &c.client.identity.boards,
-		Lines: &c.client.lines, Interpreter: scripts, PopsAgain: c.popsAgain, Referral: c.referral, OnReady: c.onReady,
+		Lines: &c.client.lines, Interpreter: scripts, PopsAgain: c.popsAgain, Referral: c.referral, OnReady: c.onReady, Detours: c.detours,
 	})
 	t.opens = t.machine.Opens()
 

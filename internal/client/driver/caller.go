@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -37,12 +38,13 @@ type Caller struct {
 	ifVersion bool
 	inPieces  bool
 	gate      func()
-	waiting   context.Context // see WaitingWhile
-	popsAgain bool            // see coordinator.Request
-	referral  command.Error   // likewise
-	user      string          // likewise
-	onReady   func()          // likewise
-	watches   []Command       // an IFUNCHANGED for each watched key
+	waiting   context.Context      // see WaitingWhile
+	popsAgain bool                 // see coordinator.Request
+	referral  command.Error        // likewise
+	user      string               // likewise
+	detours   *coordinator.Detours // likewise
+	onReady   func()               // likewise
+	watches   []Command            // an IFUNCHANGED for each watched key
 }
 
 // Once returns a Caller whose writes carry the given request ID instead of a fresh one.

@@ -167,6 +167,9 @@ func (c *Caller) identify(r *request, first *command.Command) {
 		r.makeID(c.client.ids, c.client.clock.estimate(r.submitted))
 		first.RequestID = r.id
 	}
+	if r.idKind == callersID {
+		r.coordinator = c.client
+	}
 	if r.idKind == callersID && first.HasKey {
 		r.key = append(r.key[:0], first.Key...)
 	}

@@ -32,12 +32,15 @@ func (c Caller) RandomKey(ctx context.Context) (key string, found bool, err erro
 }
 
 // FlushAll deletes every key, one partition at a time. If only some partitions answer, it fails with ErrUnknown.
-func (c Caller) FlushAll(ctx context.Context) error {
+func (c Caller) FlushAll(ctx context.Context) error { return c.Flush(ctx, "FLUSHALL") }
+
+// Flush is FlushAll for FLUSHALL or FLUSHIDS.
+func (c Caller) Flush(ctx context.Context, name string) error {
 	all, err := c.partitions(ctx)
 	if err != nil {
 		return err
 	}
-	err = all.FlushAll(ctx)
+	err = all.Flush(ctx, name)
 	partial, isPartial := errors.AsType[keyspace.PartialError](err)
 	switch {
 	case !isPartial:

@@ -234,8 +234,10 @@ type delivery struct {
 	pending *sync.WaitGroup
 	// inPieces says that the caller takes a LongReply.
 	inPieces bool
-	reply    Reply
-	err      error
+	// coordinator is set for a write under its caller's ID, until that has been handed to one (reused.go).
+	coordinator *Client
+	reply       Reply
+	err         error
 }
 
 var requestPool = sync.Pool{New: func() any { return new(request) }}
@@ -261,6 +263,10 @@ func (r *request) release() {
 }
 
 func (r *request) deliver() {
+	if r.mayBeReferred() {
+		r.followReferral()
+		return
+	}
 	if r.hasIDCarrier {
 		r.dropIDCarrier()
 	}

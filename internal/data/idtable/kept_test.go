@@ -89,3 +89,26 @@ func TestKeptIDAfterTheTimeHasGoneBack(t *testing.T) {
 	side.save(table)
 	expect(t, table, at(2, startTime), verdict{Stored, "+OK"})
 }
+
+func TestForgottenKeptIDsFreeTheirSpaceAndLaterOnesExpireOnTime(t *testing.T) {
+	side := newMemorySide()
+	table := mustOpen(t, NewIndex(1<<20), side)
+	at := func(n int, seconds int64) logged {
+		return logged{Record{keptRequest(t, n, seconds, startTime), []byte("+OK")}, startTime}
+	}
+	expect(t, table, at(1, 300*day), verdict{outcome: New})
+	side.save(table)
+	expect(t, table, at(2, 300*day), verdict{outcome: New})
+	side.cutBatch(table) // which the Reader does not see yet
+	table.ForgetKept()
+	for n := range 3 {
+		expect(t, table, at(n, 60), verdict{outcome: New})
+	}
+	side.save(table)
+	table = mustOpen(t, NewIndex(1<<20), side)
+	expect(t, table, at(1, 60), verdict{Stored, "+OK"})
+	table.Advance(startTime+time.Hour.Milliseconds(), retention)
+	if side.save(table); len(side.keys) != 1 {
+		t.Errorf("%d keys are left beside the list of buckets", len(side.keys)-1)
+	}
+}

@@ -38,8 +38,8 @@ type Tx struct {
 	// Messages are those that the call has published. A rollback drops them.
 	Messages []command.Message
 	told     told
-	outbox   []byte            // its end, which has no record yet
-	dropped  []idtable.Request // see DropReply
+	outbox   []byte // its end, which has no record yet
+	dropped  idChanges
 
 	// keyBuffer and valueBuffer hold one record while it is being put together.
 	keyBuffer, valueBuffer []byte
@@ -197,7 +197,7 @@ func (tx *Tx) Abandon() {
 // It costs what the changes did, and evicts nothing.
 func (tx *Tx) RollBack() {
 	tx.MustBeAlone()
-	tx.Messages, tx.told, tx.dropped, tx.outbox = nil, told{}, nil, tx.outbox[:0]
+	tx.Messages, tx.told, tx.dropped, tx.outbox = nil, told{}, idChanges{}, tx.outbox[:0]
 	position := tx.records.Applied
 	tx.releaseKeys()
 	tx.records.RollBack()
@@ -275,16 +275,31 @@ func (tx *Tx) PrepareEnd(replyBytes int) {
 // DropReply frees the room of a long stored reply. No rollback could undo that, so from clustermap.Level5 it waits for PrepareEnd.
 func (tx *Tx) DropReply(request idtable.Request) {
 	tx.MustBeAlone()
-	if tx.dropped = append(tx.dropped, request); tx.Settings().Level < sinceDropsWait {
+	if tx.dropped.replies = append(tx.dropped.replies, request); tx.Settings().Level < sinceDropsWait {
 		tx.dropReplies()
 	}
 }
 
+// ForgetKeptIDs forgets all of the partition's kept request IDs. It too waits for PrepareEnd.
+func (tx *Tx) ForgetKeptIDs() {
+	tx.MustBeAlone()
+	tx.dropped.allKept = true
+}
+
+// idChanges are those that wait for PrepareEnd.
+type idChanges struct {
+	replies []idtable.Request
+	allKept bool
+}
+
 func (tx *Tx) dropReplies() {
-	for _, request := range tx.dropped {
+	for _, request := range tx.dropped.replies {
 		tx.RequestIDs().ReplaceLongReply(request, idtable.DroppedReply)
 	}
-	tx.dropped = nil
+	if tx.dropped.allKept {
+		tx.RequestIDs().ForgetKept()
+	}
+	tx.dropped = idChanges{}
 }
 
 // saveKeysForGood follows a writer's last change.
@@ -306,7 +321,7 @@ func (tx *Tx) releaseKeys() {
 }
 
 func (tx *Tx) retire() {
-	tx.Messages, tx.told, tx.dropped, tx.outbox = nil, told{}, nil, tx.outbox[:0]
+	tx.Messages, tx.told, tx.dropped, tx.outbox = nil, told{}, idChanges{}, tx.outbox[:0]
 	s := tx.partition.store
 	if p := tx.partition; p.sharedIsStale {
 		p.sharedIsStale = false

@@ -126,7 +126,7 @@ func (x *execution) dispatchUntraced(cmd *command.Command) {
 		x.runScript(cmd)
 		return
 	}
-	writes := cmd.Spec.Is(command.Write)
+	writes := cmd.Spec.Is(command.Write) && cmd.Spec != command.FlushIDs
 	if cmd.KeyCount() > 1 && (writes || x.out.Mode != handler.Muted) {
 		x.openKeys(cmd)
 	}

@@ -31,6 +31,7 @@ func init() {
 		"dbsize":      "",
 		"flushall":    "",
 		"flushdb":     "",
+		"flushids":    "",
 		"version":     "{t}text",
 		"freeze":      "{t}text",
 		"thaw":        "{t}text",

@@ -8,6 +8,7 @@ import (
 
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/acl"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
@@ -178,4 +179,51 @@ func TestOnlyTheStoredReplyOfAKeptIDIsLimited(t *testing.T) {
 	a = n.keptAttempt(day, "GET save; INCR other")
 	a.decide("GETDEL save", "aborted -OOM the reply under a kept request ID...")
 	n.expect("STRLEN save", ":100000")
+}
+
+func TestFlushIDsForgetsOnlyKeptIDs(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	const kept = "ONCE keep-31622400-a INCR gems"
+	n.expect(kept, ":1")
+	n.expect(once("a", "INCR gems"), ":2")
+	token := n.do("WATCHTOKEN {gems}absent").Elements[0].Int
+	n.expect("FLUSHIDS", "+OK")
+	n.reopen()
+	n.expect(once("a", "INCR gems"), ":2")
+	for range 2 {
+		n.expect(fmt.Sprint("IFUNCHANGED {gems}absent ", token, "; ", kept), "*[:3]")
+	}
+	n.expectSameOnBackup()
+}
+
+func TestAMissingFunctionUsesUpNoKeptID(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	buy := func(library string) (replies [2]string) {
+		fcall := []string{"EVAL", string(command.FunctionScript("buy", library)), "1", "gems"}
+		replies[0] = n.call(append([]string{"ONCE", "keep-600-a"}, fcall...)...).String()
+		replies[1] = n.finish(n.submitBlock([]string{"ONCE", "keep-600-b", "INCR", "{gems}sales"}, fcall)).String()
+		return replies
+	}
+	if got := buy(""); got != [2]string{"-ERR Function not found", "-ERR Function not found"} {
+		t.Errorf("without the library: %q", got)
+	}
+	if got := buy("#!lua name=shop\nredis.register_function('buy', function(keys) return redis.call('INCR', keys[1]) end)"); got != [2]string{":1", "*[:1 :2]"} {
+		t.Errorf("with the library: %q", got)
+	}
+}
+
+func TestAFullDiskAdmitsTheReferralOfADatedID(t *testing.T) {
+	n := newSteppingNode(t)
+	step := n.attempt("erase", "DEL wallet; ZREM board m").step
+	step.Kind, step.Slot, step.Identity = twophase.Decide, step.Pivot, step.OfAnyCommands()
+	for refusal, want := range map[string]bool{"UNKNOWN go to the board": true, "ERR only a reply": false} {
+		step.Refusal = resp.AppendError(nil, refusal)
+		c := n.prepare(step.AppendPayload(nil, nil))
+		c.Backups = &call.Capacity{Growth: -1, Spare: 1 << 30}
+		n.onCore(func() {
+			if got := n.engine.Admit(testPartition, c, n.now, new(call.Reply)); got != want {
+				t.Errorf("%s: admitted is %t", refusal, got)
+			}
+		})
+	}
 }

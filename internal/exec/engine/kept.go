@@ -6,7 +6,6 @@ import (
 
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
@@ -77,10 +76,3 @@ func (x *execution) refusesToKeep(replyBytes int) (refused bool) {
 	}
 	return refused
 }
-
-const (
-	sinceIDsHaveOwners          = clustermap.Level7
-	sinceKeptIDsAgeAsKeys       = clustermap.Level7
-	sinceReferralsLast          = clustermap.Level7
-	sinceOnlyStoredRepliesCount = clustermap.Level7
-)

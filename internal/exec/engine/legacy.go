@@ -66,6 +66,16 @@ const (
 	sinceOldScratchIsHidden = clustermap.Level7
 	// A node's pop that has run without its verdict leaves no record.
 	sinceSweptPopsAreNoted = clustermap.Level6
+	// A request ID's record answers any user, and its fingerprint has the keys that scripts were given without declaring them.
+	sinceIDsHaveOwners = clustermap.Level7
+	// A step of the clocks ages kept IDs.
+	sinceKeptIDsAgeAsKeys = clustermap.Level7
+	// The referral of a kept ID lasts only for the KEEP of the attempt that has stored it.
+	sinceReferralsLast = clustermap.Level7
+	// The replies that a pivot's share has on the way to its block's count toward the limit of a kept ID.
+	sinceOnlyStoredRepliesCount = clustermap.Level7
+	// A kept ID remembers that a function was not found, and in a block that a script was not.
+	sinceReceiptsAwaitScripts = clustermap.Level7
 )
 
 // noteLevelsLeft carries over what a partition has noted about its old levels into its next settings, and adds to that as it leaves one.

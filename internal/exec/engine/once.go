@@ -10,7 +10,9 @@ import (
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
 const (
@@ -51,7 +53,26 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 		}
 		return x.executeNew(c, p, requests, now)
 	}
+	if outcome == idtable.Reused && x.mayBeUsedAcrossSlots(requests[0]) {
+		x.out.Error(command.ErrIDUsedAcrossSlots)
+		return nil
+	}
 	return x.answerKnown(outcome, stored)
+}
+
+// mayBeUsedAcrossSlots reports whether a request that is refused has met a referral, or a record of the same commands with another owner.
+// Steps have an owner where a call of one slot has none.
+func (x *execution) mayBeUsedAcrossSlots(request idtable.Request) bool {
+	if x.reply == nil || x.scope.Level() < sinceIDsHaveOwners {
+		return false
+	}
+	request.Owner = requestid.Unowned
+	for _, request.Fingerprint = range [...]uint64{request.Fingerprint, twophase.AnyCommands} {
+		if outcome, _, _ := x.lookUpID(x.partition, &request, x.entry.Time); outcome == idtable.Stored { // after an error the plain refusal will do
+			return true
+		}
+	}
+	return false
 }
 
 // earlierRefusal returns one that a resent call must get again, or else idtable.New.

@@ -47,7 +47,9 @@ func (x *execution) runScript(cmd *command.Command) {
 	compilation := x.compilationOf(cmd)
 	x.visitForScript(compilation.Steps)
 	program, failure := compilation.Program, compilation.Failure
-	if failure == command.ErrNoScript && !x.call.IsBlock {
+	isMissing := failure == command.ErrNoScript || failure == script.ErrNoFunction
+	usesUpReceipt := isMissing && isKept(x.call) && x.scope.Level() >= sinceReceiptsAwaitScripts
+	if failure == command.ErrNoScript && !x.call.IsBlock || usesUpReceipt {
 		x.lacksScript = true
 		panic(scriptStopped(failure))
 	} else if failure != "" {

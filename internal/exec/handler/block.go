@@ -15,6 +15,7 @@ func init() {
 	bind(handlers{
 		"watchtoken": watchToken,
 		"dropreply":  dropReply,
+		"flushids":   flushIDs,
 		"unwatch":    func(c *run) { c.okay() },
 		"oncekey":    func(c *run) { c.okay() },
 		"watchid":    func(c *run) { c.Error(command.ErrBadWatchID) }, // the engine answers its proper form
@@ -66,6 +67,11 @@ func WatchedVersion(key *values.Key) uint64 {
 // OpenToken returns the version in a token: the key's if it existed, or else the partition's.
 func OpenToken(token command.WatchToken) (version uint64, existed bool) {
 	return uint64(max(token, -token)), token > 0
+}
+
+func flushIDs(c *run) {
+	c.Tx.ForgetKeptIDs()
+	c.okay()
 }
 
 // dropReply frees the room of a reply that has reached its client.

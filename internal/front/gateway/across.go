@@ -89,7 +89,7 @@ func (h *handler) runAtomically(op *conn.Call, payload, firstKey []byte) {
 		op.HoldBackLaterCommands()
 	default:
 		partition := op.Partition
-		stream = stream.InPipeline(func() { h.conn.Retry(partition) })
+		stream = stream.InPipeline(func() { h.conn.Retry(partition) }, &h.detours)
 	}
 	op.Start(2*len(payload), call.Writes) // its steps hold a copy
 	op.Then = func(*conn.Call) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"lanternfall.example/tallow/internal/client/coordinator"
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/front/admin"
 	"lanternfall.example/tallow/internal/front/conn"
@@ -26,7 +27,8 @@ type handler struct {
 	stream   driver.Caller
 	walk     walk
 	// across has the blocks and commands that run atomically across slots.
-	across map[*conn.Call]*driver.Transaction
+	across  map[*conn.Call]*driver.Transaction
+	detours coordinator.Detours
 	// lanes has one for each copy that the connection has read lately.
 	lanes []*lane
 }
@@ -289,6 +291,9 @@ type relay struct {
 func (h *handler) relay(op *conn.Call) *relay {
 	return h.shard.admission.add(h.conn.Now(), op, h.conn.Session().ID(), op.Slot)
 }
+
+// HoldLater implements driver.Holder.
+func (r *relay) HoldLater(then func(isLast bool)) { r.op.HoldLater(then) }
 
 // Receive implements driver.Receiver.
 func (r *relay) Receive(reply driver.Reply, err error) {

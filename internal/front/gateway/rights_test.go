@@ -64,6 +64,10 @@ func TestRequestIDsGoByTheirUsersRights(t *testing.T) {
 		}
 	}
 	byGateway("keep-600-c", `*[:7 "secret"]`)
+
+	logIn(gateway, "caller").script("FLUSHIDS => -NOPERM...")
+	admin.script("FLUSHIDS => +OK")
+	byGateway("keep-600-c", `*[:8 "secret"]`)
 }
 
 func TestRetryOutlastsTheUndeclaredKeysOfItsBlock(t *testing.T) {

@@ -7,6 +7,7 @@
 //   - A kept request ID, in any form, also needs write access to its first key, and any command that writes.
 //   - WATCHTOKEN and IFUNCHANGED need +watch.
 //   - SHELVE needs +script|flush, and SHELVED +script|show.
+//   - FLUSHIDS needs +flushall.
 //   - DROPREPLY needs write access to its key, and any command that writes.
 //   - VERSION, FREEZE, ZAROUND and the rest need their name or category.
 //

@@ -22,6 +22,7 @@ var standIns = map[*command.Spec]*command.Command{
 	Named("shelve").Spec:      Named("script", "flush"),
 	Named("swapcatalog").Spec: Named("function", "restore"),
 	Named("catalog").Spec:     Named("function", "dump"),
+	Named("flushids").Spec:    Named("flushall"),
 	Named("delex").Spec:       Named("del"),
 	Named("shelved").Spec:     Named("script", "show"),
 }

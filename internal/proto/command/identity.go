@@ -14,6 +14,9 @@ import (
 const ErrUndeclaredScope Error = "ERR a block under a request ID must name a key before any script or function that declares none; " +
 	"put ONCEKEY first, or pass the key in KEYS"
 
+// ErrIDUsedAcrossSlots is the IDREUSED of a call of one slot, for which a coordinator may find a reply or a way to run.
+const ErrIDUsedAcrossSlots Error = "IDREUSED this request ID was used on this key by a block across slots, or by another user"
+
 // DeclaresKey reports whether the command had a key as it was sent.
 func (c *Command) DeclaresKey() bool { return c.HasKey && !c.isRouted() }
 
@@ -73,3 +76,6 @@ func (c *Command) restrictedUsers() (names []string) {
 	}
 	return names
 }
+
+// FlushIDs is the one write to a whole partition that changes no key.
+var FlushIDs = byName["flushids"]

@@ -1,5 +1,7 @@
 package command
 
+import "lanternfall.example/tallow/internal/proto/clustermap"
+
 var keyFamily = family{
 	title: "Keys", group: "generic",
 	leftOut: Omission{"Valkey's serialized values", "dump migrate restore"},
@@ -56,6 +58,8 @@ var keyFamily = family{
 			"[ASYNC|SYNC]", "O(partitions)", "Deletes every key, one partition at a time."},
 		{26, "flushdb", level0, -1, Write | PerPartition, noKeys, AllElements, LoadHeader, MergeOK,
 			"[ASYNC|SYNC]", "O(partitions)", "Same as FLUSHALL."},
+		{31, "flushids", clustermap.Level7, 1, Write | PerPartition | Extension, noKeys, NoElements, LoadHeader, MergeOK,
+			"", "O(partitions)", "Forgets every kept request ID, to free its disk space. A write that is sent again under one then runs again."},
 		{27, "version", level0, 2, Read | Brief | ReadsVersion | Extension, oneKey, NoElements, LoadHeader, NoMerge,
 			"key", "O(1)", "Returns a key's version, or 0 if it is absent."},
 		{28, "freeze", level0, 2, Write | IgnoresFreeze | Extension, oneKey, NoElements, LoadHeader, NoMerge,

@@ -86,16 +86,19 @@ func (e PartialError) Error() string {
 }
 
 // FlushAll deletes every key. After any error but a PartialError, it has deleted none.
-func (p Partitions) FlushAll(ctx context.Context) error {
+func (p Partitions) FlushAll(ctx context.Context) error { return p.Flush(ctx, "FLUSHALL") }
+
+// Flush is FlushAll for FLUSHALL or FLUSHIDS.
+func (p Partitions) Flush(ctx context.Context, name string) error {
 	// Counting first finds a partition that is down, or a stale connection, while nothing has changed.
 	if _, err := p.DBSize(ctx); err != nil {
 		return err
 	}
 	// One partition goes first, so that a user who may not flush is told that nothing has changed.
 	first := min(1, len(p.IDs))
-	_, err := p.Ask(ctx, p.IDs[:first], "FLUSHALL")
+	_, err := p.Ask(ctx, p.IDs[:first], name)
 	if err == nil {
-		_, err = p.Ask(ctx, p.IDs[first:], "FLUSHALL")
+		_, err = p.Ask(ctx, p.IDs[first:], name)
 	} else if strings.HasPrefix(err.Error(), "NOPERM") {
 		return err
 	}

@@ -25,19 +25,20 @@ const (
 type Keyspace interface {
 	DBSize(ctx context.Context) (int64, error)
 	RandomKey(ctx context.Context) (key string, found bool, err error)
-	FlushAll(ctx context.Context) error
+	Flush(ctx context.Context, name string) error
 	Scan(ctx context.Context, cursor uint64, options ...string) (keys []string, next uint64, err error)
 }
 
 // A Request is a command that spans partitions, with its own copy of the arguments.
 type Request struct {
-	merge command.Merge
-	args  []string // without the name
+	merge      command.Merge
+	flushesIDs bool
+	args       []string // without the name
 }
 
 // NewRequest copies a command whose spec is PerPartition.
 func NewRequest(parsed *command.Command) Request {
-	r := Request{merge: parsed.Spec.Merge}
+	r := Request{merge: parsed.Spec.Merge, flushesIDs: parsed.Spec == command.FlushIDs}
 	for _, arg := range parsed.Args[1:] {
 		r.args = append(r.args, string(arg))
 	}
@@ -65,6 +66,9 @@ func (r Request) TaggedSlot() (slot clustermap.Slot, found bool) {
 
 // Run returns the request's neutral reply, or an error.
 func (r Request) Run(ctx context.Context, space Keyspace) ([]byte, error) {
+	if r.flushesIDs {
+		return resp.AppendOK(nil), space.Flush(ctx, "FLUSHIDS")
+	}
 	switch r.merge {
 	case command.MergeSum:
 		size, err := space.DBSize(ctx)
@@ -119,7 +123,7 @@ func flush(ctx context.Context, space Keyspace, options []string) ([]byte, error
 	if len(options) > 1 || len(options) == 1 && !isFlushMode([]byte(options[0])) {
 		return nil, errSyntax
 	}
-	return resp.AppendOK(nil), space.FlushAll(ctx)
+	return resp.AppendOK(nil), space.Flush(ctx, "FLUSHALL")
 }
 
 func isFlushMode(word []byte) bool {

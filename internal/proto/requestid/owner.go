@@ -35,6 +35,7 @@ func (o Owner) Of(user string) Owner {
 func (o Owner) Checked() Owner { return o &^ personal }
 
 // Answers reports whether a request of the asker may get the reply of a record that has this owner.
+// Only the engine itself asks without one.
 func (o Owner) Answers(asker Owner) bool {
-	return o == Unowned || o&userBits == asker&userBits || (o|asker)&personal == 0
+	return o == Unowned || asker == Unowned || o&userBits == asker&userBits || (o|asker)&personal == 0
 }
