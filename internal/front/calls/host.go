@@ -67,6 +67,8 @@ type Forwarder interface {
 	// Urge is told, once, of a write whose reply must be sent before some that come in pieces. Those hold
 	// memory in another process until their turn comes, so the write can't wait for that memory.
 	Urge(op *Call)
+	// IsDown reports whether a partition, to which commands are being refused for following others, seems not to serve.
+	IsDown(partition clustermap.PartitionID) bool
 }
 
 // A Router is a handler that redirects clients.

@@ -79,6 +79,9 @@ func (op *Call) Obey(refusal pipeline.Refusal) command.Refusal {
 		op.Outcome, op.MovedTo = call.Moved, refusal.MovedTo
 		op.Refuse(ln.worker.host.Explain(op))
 	case command.OutOfTurn:
+		if op.IsRouted() && !op.Is(pipeline.Message) && ln.forwarder != nil && !ln.Tagged() && ln.forwarder.IsDown(op.Partition) {
+			ln.pipe.Renew(ln.worker.now) // a drain would refuse the commands to other partitions for nothing
+		}
 		op.Refuse(command.ErrOutOfTurn.Error())
 	default:
 		op.Refuse(ln.pipe.DropReason().Error())
@@ -212,13 +215,17 @@ func (owner) Refuse(cmd *pipeline.Command, reason command.Error) {
 }
 
 func (o owner) Expire(cmd *pipeline.Command) bool {
-	op := callOf(&cmd.Request)
-	if op.GiveUp != nil {
-		o.line.Post(op.GiveUp)
+	ln, op := o.line, callOf(&cmd.Request)
+	switch wait := ln.parked[op]; {
+	case wait != nil && wait.Command.Writes() && (op.GiveUp == nil || !ln.client.IsHeldBack()):
+		return false // with nothing behind it, it sits out an outage as a lone pop does
+	case op.GiveUp != nil:
+		ln.Post(op.GiveUp)
 		return true
+	case ln.forwarder == nil:
+		return wait == nil
 	}
-	wait := o.line.parked[op]
-	return (wait == nil || o.line.forwarder != nil && !wait.Command.Writes()) && (o.line.forwarder == nil || o.line.forwarder.Expire(op))
+	return ln.forwarder.Expire(op)
 }
 
 func (o owner) Cancel(cmd *pipeline.Command) {

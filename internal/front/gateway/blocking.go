@@ -14,6 +14,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
+const errRoundExpired command.Error = "UNKNOWN no node answered before the client might resend its pipeline; entries may have become pending"
+
 // runBlocking has a goroutine wait for a blocking command. That is no request under way, and so no sign of overload.
 func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 	if !h.admitBlocking(op, parsed) {
@@ -50,10 +52,23 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 			end(nil)
 		}
 	})
+	isAnswered := false
+	answer := func(reply driver.Reply, err error) {
+		if !isAnswered {
+			isAnswered = true
+			answerWith(op, reply, err)
+		}
+	}
+	if !parsed.Waits() && parsed.Writes() && !op.Removes { // what an XREADGROUP has read stays pending
+		op.GiveUp = func() {
+			end(driver.ErrHungUp)
+			answer(nil, errRoundExpired)
+		}
+	}
 	go func() {
 		defer end(nil)
 		reply, err := caller.Block(ctx, kept, began)
-		h.postOutcome(op, reply, err)
+		h.conn.Post(func() { answer(reply, err) })
 	}()
 }
 
@@ -86,17 +101,15 @@ func (h *handler) readOvertaking(op *conn.Call, args [][]byte) bool {
 	go func() {
 		defer end()
 		reply, err := caller.ReadOvertaking(ctx, kept, began)
-		h.postOutcome(op, reply, err)
+		h.conn.Post(func() { answerWith(op, reply, err) })
 	}()
 	return true
 }
 
-func (h *handler) postOutcome(op *conn.Call, reply driver.Reply, err error) {
-	h.conn.Post(func() {
-		if err != nil {
-			op.Refuse(asReply(err).Error())
-			return
-		}
-		op.AnswerRendered(reply)
-	})
+func answerWith(op *conn.Call, reply driver.Reply, err error) {
+	if err != nil {
+		op.Refuse(asReply(err).Error())
+		return
+	}
+	op.AnswerRendered(reply)
 }

@@ -68,6 +68,7 @@ type gateway struct {
 	server     *conn.Server
 	model      *driver.Client // serves scripts and pub/sub, and the others are made like it
 	unsent     driver.UnsentAccount
+	probes     probes
 	scripts    *library.Library
 	users      *userFollower
 	copies     *copier

@@ -132,3 +132,49 @@ func TestReadOfStreamsAcrossSlotsTimesOutWithItsPipeline(t *testing.T) {
 		t.Errorf("got %s and %s, want two refusals", read, write)
 	}
 }
+
+func TestReadOfAGroupTimesOutWithThePlainWriteBehindIt(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, network, address)
+		return stall{socket, new(atomic.Bool), []string{"stuck"}}, err
+	}
+	u := connect(t, start(t, Config{
+		Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: time.Hour, QuietAfter: time.Hour, Dial: dial},
+		Clients: conn.Config{PlainWriteTimeout: 200 * time.Millisecond},
+	}))
+	u.awaitValue("a", "_")
+	u.script("XREADGROUP GROUP g c STREAMS stuck > => -UNKNOWN...", "INCR n => -TRYAGAIN...")
+}
+
+func TestPartitionCountsAsDownUntilItAnswersAProbe(t *testing.T) {
+	t.Parallel()
+	var p probes
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	client, err := driver.New(driver.Options{Seeds: cluster.Seeds(), Timeout: time.Hour})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	if _, err := client.Do(t.Context(), "EXISTS", "a"); err != nil {
+		t.Fatal(err)
+	}
+	for _, node := range cluster.Nodes {
+		node.Pause()
+	}
+	for began := time.Now(); time.Since(began) < probeMemory; time.Sleep(probeMemory / 10) {
+		if !p.isDown(client, 0) {
+			t.Fatal("a partition whose nodes are paused counts as up")
+		}
+	}
+	for _, node := range cluster.Nodes {
+		node.Resume()
+	}
+	testcluster.Eventually(t, func() error {
+		if p.isDown(client, 0) {
+			return driver.ErrUnavailable
+		}
+		return nil
+	})
+}

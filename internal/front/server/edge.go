@@ -146,3 +146,11 @@ func (h *handler) Urge(op *conn.Call) {
 		h.relaying.Urge(op)
 	}
 }
+
+// IsDown implements calls.Forwarder.
+func (h *handler) IsDown(partition clustermap.PartitionID) bool {
+	if r := h.relaying; r != nil && slices.Contains(r.partitions, partition) {
+		return r.IsDown(partition)
+	}
+	return h.server.currentMap().Partitions[partition].Phase != clustermap.Active
+}
