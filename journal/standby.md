@@ -91,6 +91,13 @@ A tenth, a late report of a discarded copy, was not caught in 5,000, and has a u
 
 The last search, of 50,000 seeds, passed.
 
+### Two whole clusters
+
+The scripted source has one history, so it could not show [a failback that mixes two](bugs/failback-mixes-two-histories.md). `TestSeedsAsAPair` runs two simulated clusters on one scheduler, each with its own controllers, through switches, disasters, forced recoveries, refills and failbacks that are called off.
+Each promotion must go on from the other's digest at the instant, a switch must keep every answered write, and a standby that is free of doubt must come to serve. With rule S7 broken, the third seed fails.
+
+It found one fault, in new code: after `forget` without an instant, a node that had restarted counted as empty, and the partition waited for a recovery. It imitates the liaison, the cutter and the puller, and has no wrong clocks.
+
 ### Limits
 
 - No cut succeeds while a source partition lacks a primary.

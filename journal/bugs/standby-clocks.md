@@ -6,7 +6,7 @@
 
 **Cause.** The promotion logged its own time with a step of zero, which means that the time has truly passed. The lag was one cluster's time less the other's.
 
-**Fix.** From level 7 the standby notes its own time with each cut. It takes the cut's time if that lies between its question and the answer, so sound clocks differ by exactly nothing. The note leaves out the standby's steps, so a later step counts too. The lag goes by that note, and a promotion logs the difference as a step, by which no key ages.
+**Fix.** From level 7 the standby notes its own time with each cut. It takes the cut's time if that lies between its question and the answer, so the link's delay does not count as a difference. The note leaves out the standby's steps, so a later step counts too. The lag goes by that note, and a promotion logs the difference as a step, by which no key ages.
 From 5 s of difference, status fails and a planned switch is refused, since clients date their request IDs by their own clocks.
 
 **Cost.** None that was measured.

@@ -115,7 +115,7 @@ func (d *Director) reviewDoubts(command *Command) {
 		case len(d.awaited(w, absentees)) == 0:
 			command.Vouched = append(command.Vouched, p.ID)
 		case p.Phase == clustermap.Following: // it has no log of its own to ask about
-			if d.canDoWithout(absentees, p) || d.isRefreshed(p) {
+			if d.canDoWithout(absentees, p) || d.isRefreshed(p) && !broken.Rule("R15 a new instant clears no doubt") {
 				command.Vouched = append(command.Vouched, p.ID)
 			}
 		case d.canDoWithout(absentees, p):

@@ -49,18 +49,15 @@ func (e *edit) goOnFromInstant(unixSeconds int64) error {
 }
 
 // goOnFromLogs is a forced recovery of every partition from the longest of its logs. As after a rebuild, the set names
-// an incarnation that no process has, so that every replica is asked.
+// an incarnation that no process has, so that every replica is asked. It is the highest, so that no restart makes a copy count as empty.
 func (e *edit) goOnFromLogs(unixSeconds int64) error {
 	_, err := e.leaveSource(clustermap.Serves, unixSeconds, func(p *clustermap.Partition) Failover {
 		p.Former, p.InSync = p.InSync, nil
 		for _, replica := range p.Replicas {
-			p.InSync = append(p.InSync, clustermap.Member{Node: replica.Node, Incarnation: e.LastIncarnation + 1})
+			p.InSync = append(p.InSync, clustermap.Member{Node: replica.Node, Incarnation: ^clustermap.Incarnation(0)})
 		}
 		return Failover{Rebuilt: true}
 	})
-	if err == nil {
-		e.LastIncarnation++
-	}
 	return err
 }
 

@@ -229,7 +229,7 @@ func RivalPartitions(m *clustermap.Map, successor *SourceMap) (rivals []clusterm
 		shared = theirs.Promotion.Generation - 1
 	}
 	for _, p := range m.Partitions {
-		if p.Epoch.Generation() > shared {
+		if p.Epoch.Generation() > shared && !broken.Rule("S7 an old source keeps a generation that its successor has used") {
 			rivals = append(rivals, p.ID)
 		}
 	}

@@ -130,7 +130,9 @@ func (n *node) newOperation(p clustermap.PartitionID, write bool, onConnection i
 	}
 	c := n.connections[onConnection]
 	op := &operation{id: uint64(len(n.operations) + 1), node: n, connection: c, known: n.histories[p].shown}
-	n.operations = append(n.operations, op)
+	if n.operations = append(n.operations, op); n.pair != nil { // the other cluster applies it too
+		n.pair.other(n.world).operations = n.operations
+	}
 	n.drawPoison(op)
 	payload := wire.AppendUint([]byte{commandTag, noFlags}, op.id)
 	if n.chance(0.1) {

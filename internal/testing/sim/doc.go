@@ -18,6 +18,6 @@
 // # Other runs
 //
 // Each partition's data is one register. -sim.first sets a search's first seed, -run AsAStandby has the cluster follow a scripted
-// source, and -run TwoHundredNodes -sim.large 10 plays a cluster of 200 nodes. Package blocksim takes the same flags. Package
-// clientsim takes -sim.first and -sim.seeds, and replays a seed only roughly. The simulator of package copies takes -seeds.
+// source, -run AsAPair has two whole clusters switch and fail back, and -run TwoHundredNodes -sim.large 10 plays a cluster of 200 nodes.
+// Package blocksim takes the same flags. Package clientsim takes -sim.first and -sim.seeds, and replays a seed only roughly. The simulator of package copies takes -seeds.
 package sim

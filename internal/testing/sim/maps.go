@@ -83,6 +83,8 @@ func (h *mapHistory) partitionChanged(old, p *clustermap.Partition) {
 		h.fail(mapFell, "partition %d goes from epoch %d to %d", p.ID, old.Epoch, p.Epoch)
 	}
 	switch active := p.Phase == clustermap.Active; {
+	case p.Phase == clustermap.Following && old.Phase != clustermap.Following: // nothing is asked of it until it is promoted
+		h.histories[p.ID].rewrite(p.Epoch | (1<<32 - 1))
 	case p.Epoch.Generation() > old.Epoch.Generation():
 		h.saw(recoveryForced)
 		// The controllers may forget a new generation before any node has acted on it.

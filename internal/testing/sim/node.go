@@ -118,6 +118,8 @@ func (n *node) serve(self clustermap.Member, first *clustermap.Map) {
 		n.noteTime()
 		if n.source != nil {
 			n.source.pull(n)
+		} else if n.pair != nil {
+			n.pair.pull(n)
 		}
 	})
 	n.repeat(&n.process, 500*time.Millisecond, func() {

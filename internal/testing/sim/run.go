@@ -43,7 +43,7 @@ func (v *Violation) Error() string {
 
 // world is one run.
 type world struct {
-	scheduler
+	*scheduler
 	network
 	losses
 	clocks
@@ -74,6 +74,9 @@ type world struct {
 // nil. If trace is not nil, it gets the story of the run, which it does not alter.
 func Run(seed uint64, coverage Coverage, trace io.Writer) *Violation {
 	w := newWorld(seed, coverage, trace)
+	if seed >= FirstPairSeed {
+		return w.play(w.switchToAndFro)
+	}
 	if seed >= FirstStandbySeed {
 		return w.play(w.followAndPromote)
 	}
@@ -89,11 +92,15 @@ func (w *world) strikeAtRandom() {
 }
 
 func newWorld(seed uint64, coverage Coverage, trace io.Writer) *world {
-	w := &world{seed: seed, trace: trace, coverage: coverage, members: map[clustermap.Member]*node{}}
+	w := &world{scheduler: new(scheduler), seed: seed, trace: trace, coverage: coverage, members: map[clustermap.Member]*node{}}
 	w.errors = map[string]errorRange{}
 	w.random = rand.New(rand.NewPCG(seed, mix(seed, 1)))
 	w.plan = drawPlan(w.random)
 	w.maps = &mapHistory{world: w, digests: map[clustermap.Stamp]uint64{}, latest: &clustermap.Map{}}
+	if seed >= FirstPairSeed {
+		w.plan.allowPair()
+		return w
+	}
 	if seed >= FirstStandbySeed {
 		if w.plan.allowStandby(); seed%4 == 0 {
 			w.plan.allowFiveCopies(w.random)

@@ -24,6 +24,8 @@ const (
 // standbyRun is the state of such a run.
 type standbyRun struct {
 	source *source
+	// pair is set in place of that if the other cluster is a whole one too.
+	pair *pair
 	// promoted is the instant of the last promotion that a node has acted on, and promotion its generation.
 	promoted  *clustermap.Cut
 	promotion uint32
@@ -150,7 +152,10 @@ func (w *world) checkInstantIsKept() {
 
 // notePromotion is told of each map that a node acts on.
 func (n *node) notePromotion(next *clustermap.Map) {
-	if next.Standby.Role != clustermap.Promoting || n.promoted != nil && n.promoted.Time == next.Standby.Instant.Time {
+	if next.Standby.Role == clustermap.Promoting && n.pair != nil && n.world == n.pair.standby {
+		n.pair.expect(next)
+	}
+	if next.Standby.Role != clustermap.Promoting || n.source == nil || n.promoted != nil && n.promoted.Time == next.Standby.Instant.Time {
 		return
 	}
 	if n.promoted != nil && !n.historyLost {

@@ -138,6 +138,7 @@ func (s *store) advance(p clustermap.PartitionID, entry *call.Entry, op *operati
 		s.fail(brokenContract, "%v applies %v to partition %d after %v", s.self, entry.Position, p, data.applied)
 	}
 	s.checkLineage(p, entry)
+	before := data.partitionData
 	data.applied = entry.Position
 	data.digest = mix(data.digest, uint64(entry.Epoch), uint64(entry.Time), uint64(entry.Seed))
 	if op != nil {
@@ -145,6 +146,9 @@ func (s *store) advance(p clustermap.PartitionID, entry *call.Entry, op *operati
 	}
 	if op != nil && op.Write {
 		data.written = entry.Seq
+	}
+	if s.pair != nil {
+		s.pair.noteApplied(s.node, p, before, data.partitionData)
 	}
 	s.histories[p].applied(s.self, entry, op, data.digest)
 	if !data.flushing {

@@ -51,6 +51,9 @@ func TestBrokenRulesAreCaught(t *testing.T) {
 	for _, b := range standbyBreakages {
 		requireCaught(b, "TestSeedsAsAStandby", violationLine, "-sim.safety")
 	}
+	for _, b := range pairBreakages {
+		requireCaught(b, "TestSeedsAsAPair", violationLine)
+	}
 	for _, b := range fiveCopiesStalls {
 		requireCaught(b, "TestSeedsWithFiveCopies", stallLine)
 	}
