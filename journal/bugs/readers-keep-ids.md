@@ -13,6 +13,6 @@ Forgetting only the oldest was the other choice. But records lie by their expiry
 
 **Cost.** A reader's retry under a kept ID of release 0.5 gets `NOPERM`. It can read again without the ID.
 
-**Left.** A reader can still use up a dated ID, for `--id-retention`, if it guesses the event's millisecond.
+**Left.** A reader can still use up a dated ID, for `--id-retention`, if it guesses the event's millisecond. Readers need such IDs, since the Go client and the adapters pin reads under them. `TestOpenBugAReaderUsesUpADatedID` shows it.
 
 **Tests.** `TestRequestIDsGoByTheirUsersRights`, `TestFlushIDsForgetsOnlyKeptIDs` and `TestForgottenKeptIDsFreeTheirSpaceAndLaterOnesExpireOnTime`.

@@ -7,10 +7,9 @@
 **Cause.** The first attempt had stored a [referral](../referrals.md). That named a successor ID with the attempt's own seconds, and expired by them.
 
 **Fix.** A coordinator gives the successor the seconds of its own attempt. From level 7, each step that finds a kept referral prolongs it to its own `KEEP` and an hour more, which covers the rest of that attempt. Every attempt must find the referral anyway, so this takes no commit.
-The referrals of pops across slots get both changes.
 
-**Cost.** Each such step writes the record again.
+Two other requests have several records, and had the same mistake: a pop across slots that is referred, and a command that the gateway splits, if a first attempt ran only some parts. A retry now has each part that it finds count from then. Such a pop passes its referrals again after each wait.
 
-**Left.** A pop across slots may be referred, find nothing, and then wait for over an hour. Its ID is then remembered from when it was referred, and not from when it popped. Likewise each part of a command that the gateway splits is remembered from when that part ran. Both are from reading, and have no test.
+**Cost.** Each such retry writes the record again.
 
-**Tests.** `TestASuccessorIsKeptForAsLongAsItsAttemptAsks`, `TestAReferralOutlastsTheOutcomeOfEachAttemptThatPassesIt` and `TestRetriesAfterAllButTheRequestHasChanged`.
+**Tests.** `TestASuccessorIsKeptForAsLongAsItsAttemptAsks`, `TestAReferralOutlastsTheOutcomeOfEachAttemptThatPassesIt`, `TestThePartsOfAKeptIDCountFromItsLatestAttempt` and `TestRetriesAfterAllButTheRequestHasChanged`.

@@ -8,6 +8,7 @@ import (
 
 	turns "lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -119,6 +120,9 @@ func (b *blockingPop) popNext(ctx context.Context, sources []source) (Reply, err
 	from, _, err := b.awaitAny(ctx, turns.WaitToPeek, sources)
 	if err != nil {
 		return nil, err
+	}
+	if requestid.IsKept(b.RequestID) { // it passes its referrals again, so that they last as long as what it now stores
+		b.id = b.RequestID
 	}
 	// The same block may have filled an earlier key. In the same slot, it may not have been applied yet.
 	var earlier []source

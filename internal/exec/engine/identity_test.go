@@ -227,3 +227,26 @@ func TestAFullDiskAdmitsTheReferralOfADatedID(t *testing.T) {
 		})
 	}
 }
+
+// The attempt that repeats one part of a request may be the first to run another.
+func TestThePartsOfAKeptIDCountFromItsLatestAttempt(t *testing.T) {
+	for name, part := range map[string]func(seconds int64) []byte{
+		"split": func(seconds int64) []byte {
+			return requestid.WithOrigin(requestid.Kept([]byte("part"), seconds), requestid.Kept([]byte("receipt"), seconds))
+		},
+		"referred": func(seconds int64) []byte { return requestid.Kept([]byte("1800000000000-~0~part"), seconds) },
+	} {
+		n := newNode(t, engine.Options{})
+		for _, attempt := range []struct {
+			after   time.Duration
+			seconds int64
+			want    int64
+		}{{0, 3600, 1}, {59 * time.Minute, 86400, 1}, {23 * time.Hour, 1, 1}, {time.Hour, 1, 2}} {
+			n.wait(attempt.after)
+			if got := n.call("ONCE", string(part(attempt.seconds)), "INCR", "gems"); got.Int != attempt.want {
+				t.Errorf("%s: after %v more it got %v", name, attempt.after, got)
+			}
+		}
+		n.expectSameOnBackup()
+	}
+}

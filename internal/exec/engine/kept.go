@@ -6,6 +6,7 @@ import (
 
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
@@ -31,14 +32,16 @@ func (x *execution) dateKept(request *idtable.Request, reply []byte) {
 // referralMarginSeconds is how much longer than its KEEP a referral lasts. Its block may run up to a timeout after it has passed there.
 const referralMarginSeconds = 3600
 
-// prolongReferral follows each step that finds a stored reply. If that is the referral of a kept ID, it ends the call's pauses, and
-// has the referral outlast the outcome that this attempt may go on to have. Without it a retry would not find that, and could run again.
-func (x *execution) prolongReferral(request idtable.Request, stored *idtable.Reply) error {
+// prolongPart follows each call that has found a stored reply. A kept request may have several records: its referrals, or one for each
+// part that it is run in. All must last as long as the one that this attempt may go on to make, or a retry could run something again.
+// So if the record is such a one, this ends the call's pauses, and has it count from now.
+func (x *execution) prolongPart(request idtable.Request, stored *idtable.Reply) error {
 	if request.Keep == 0 || x.scope.Level() < sinceReferralsLast {
 		return nil
 	}
 	reply, _ := stored.Bytes() // a kept one is at hand
-	if !twophase.IsReferral(reply) {
+	id, origin := requestid.CutOrigin(x.call.RequestID)
+	if isPart := x.call.Step == nil && (origin != nil || requestid.IsKeptSuccessor(id)); !isPart && !twophase.IsReferral(reply) {
 		return nil
 	}
 	x.dateKept(&request, reply)

@@ -70,7 +70,7 @@ const (
 	sinceIDsHaveOwners = clustermap.Level7
 	// A step of the clocks ages kept IDs.
 	sinceKeptIDsAgeAsKeys = clustermap.Level7
-	// The referral of a kept ID lasts only for the KEEP of the attempt that has stored it.
+	// The referral of a kept ID, or the record of one of its parts, lasts only for the KEEP of the attempt that has stored it.
 	sinceReferralsLast = clustermap.Level7
 	// The replies that a pivot's share has on the way to its block's count toward the limit of a kept ID.
 	sinceOnlyStoredRepliesCount = clustermap.Level7

@@ -57,7 +57,10 @@ func (x *execution) executeOnce(c *call.Call, p *values.Partition, now int64) er
 		x.out.Error(command.ErrIDUsedAcrossSlots)
 		return nil
 	}
-	return x.answerKnown(outcome, stored)
+	if err := x.answerKnown(outcome, stored); err != nil || outcome != idtable.Stored {
+		return err
+	}
+	return x.prolongPart(requests[0], stored)
 }
 
 // mayBeUsedAcrossSlots reports whether a request that is refused has met a referral, or a record of the same commands with another owner.

@@ -61,7 +61,7 @@ func (x *execution) answerIfKnown(requests []idtable.Request) (isNew bool, err e
 	if err := x.answerKnown(outcome, stored); err != nil || outcome != idtable.Stored {
 		return false, err
 	}
-	return false, x.prolongReferral(requests[0], stored)
+	return false, x.prolongPart(requests[0], stored)
 }
 
 // runPivot runs the pivot's share of a new attempt, and reports whether the block has committed.

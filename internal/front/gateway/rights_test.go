@@ -2,9 +2,13 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -86,4 +90,20 @@ func TestRetryOutlastsTheUndeclaredKeysOfItsBlock(t *testing.T) {
 	}
 	node.script(inOneSlot("fresh", "-CROSSSLOT...")...)
 	u.script(`MGET k games elsewhere => *["1" "1" _]`)
+}
+
+func TestOpenBugAReaderUsesUpADatedID(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	gateway := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}})
+	shop, reader := connect(t, gateway), connect(t, gateway)
+	shop.script("ACL SETUSER reader on >pw %R~* +@read => +OK")
+	once := fmt.Sprint("ONCE ", time.Now().UnixMilli(), "-order7 ")
+	reader.script("AUTH reader pw => +OK")
+	reader.last(once + "GET wallet")
+	var symptom error
+	if reply := shop.last(once + "INCR wallet").String(); strings.HasPrefix(reply, "-IDREUSED") {
+		symptom = errors.New("the purchase got " + reply)
+	}
+	knownbug.Expect(t, "readers-keep-ids", symptom)
 }
