@@ -88,7 +88,7 @@ type delivery struct {
 func (n *Node) pumpFeeds(ctx context.Context) {
 	p := &pump{Node: n, courier: newCourier(n, clustermap.MostShards)}
 	n.every(ctx, pumpInterval, func() {
-		for more := true; more && len(n.Map().Events.Feeds) > 0 && ctx.Err() == nil; {
+		for more := true; more && len(n.Map().Events.Feeds) > 0 && !n.Map().Restore.UnderWay() && ctx.Err() == nil; {
 			more = p.round(ctx)
 		}
 		p.note(func(s *pumpState) { s.oldest, s.failure = 0, nil })
@@ -249,7 +249,7 @@ func putPayload(key string, feedID uint64, batch []byte) []byte {
 	return command.FeedPut.OwnPayload([]byte(key), binary.AppendUvarint(nil, feedID), batch)
 }
 
-var errRoleChanged = errors.New("the cluster's role has changed")
+var errBatchOutdated = errors.New("the cluster's role has changed, or it is being restored")
 
 // deliver tries until the stream has the batch, or its feed has been deleted. A batch belongs to the term in which it was read,
 // since the cluster may have another's history after that.
@@ -259,8 +259,8 @@ func (p *pump) deliver(round context.Context, term uint64, d *delivery) error {
 	frame := append([]byte{scriptsCommand}, putPayload(d.key, d.feed, d.batch.Bytes)...)
 	for {
 		switch m := p.Map(); {
-		case !m.Standby.Role.ServesClients() || m.Standby.Term != term:
-			return errRoleChanged
+		case !m.Standby.Role.ServesClients() || m.Standby.Term != term || m.Restore.UnderWay():
+			return errBatchOutdated
 		case m.Events.Feed(d.feed) == nil && m.Events.Revision >= d.feed:
 			return nil
 		}

@@ -16,32 +16,43 @@ import (
 const (
 	// reapInterval is most of the time from an expiry to its event.
 	reapInterval = 50 * time.Millisecond
-	// reapedAtOnce bounds the keys that all of a node's partitions have under way, and so what a client's write can wait behind.
-	reapedAtOnce = 512
-	// A partition takes fewReaped of those, or manyReaped once it has had more keys due than it took.
-	fewReaped, manyReaped = 8, 128
+	// A node's partitions together have leastWindow keys under way, which is what a client's write can wait behind. If keys stay due,
+	// the window doubles in each windowDoubling, up to mostWindow. So the reaper keeps up with clients that go on making expiries.
+	leastWindow, mostWindow = 256, 4096
+	windowDoubling          = 30 * time.Second
+	// A partition takes fewReaped of those. Once it has had more due than it took, it gets an even share, within the other two bounds.
+	fewReaped, leastShare, mostShare = 4, 64, 512
 	// longestShare is when a reap stops counting, so that a partition which is stuck holds up no other.
 	longestShare = time.Second
 )
 
-// A reaper belongs to the core. Its partitions wait in one line.
+// A reaper belongs to the core.
 type reaper struct {
 	*Node
-	line []*reapTurn
-	// turns has those in the line, and those under way, whose shares add up to taken.
+	reapLine
+}
+
+// A reapLine has the partitions that wait for a turn.
+type reapLine struct {
+	waiting []*reapTurn
+	// turns has those too that are under way, whose shares add up to taken.
 	turns map[clustermap.PartitionID]*reapTurn
 	taken int
+	// busySince is when the line was last empty.
+	busySince time.Time
 }
 
 // A reapTurn is one search, and the reap of what it finds.
 type reapTurn struct {
-	partition   clustermap.PartitionID
-	most, share int
-	began       time.Time
+	partition clustermap.PartitionID
+	// hasBacklog says that the partition's last turn left some keys.
+	hasBacklog bool
+	share      int
+	began      time.Time
 }
 
 func (n *Node) reapExpiries(ctx context.Context) {
-	r := &reaper{Node: n, turns: map[clustermap.PartitionID]*reapTurn{}}
+	r := &reaper{n, reapLine{turns: map[clustermap.PartitionID]*reapTurn{}}}
 	n.every(ctx, reapInterval, func() {
 		if n.Map().Events.TellsExpiries() {
 			n.OnCore(r.visitAll)
@@ -50,40 +61,71 @@ func (n *Node) reapExpiries(ctx context.Context) {
 }
 
 func (r *reaper) visitAll() {
-	for _, turn := range r.turns {
-		if turn.share > 0 && time.Since(turn.began) > longestShare {
-			r.setShare(turn, 0)
-		}
-	}
+	r.age(time.Now())
 	for p := range r.served() {
 		if p.State().NextExpiry != 0 {
-			r.lineUp(p.ID(), fewReaped)
+			r.lineUp(p.ID(), false)
 		}
 	}
 	r.advance()
 }
 
-func (r *reaper) lineUp(id clustermap.PartitionID, most int) {
-	if r.turns[id] == nil {
-		r.turns[id] = &reapTurn{partition: id, most: most}
-		r.line = append(r.line, r.turns[id])
+// age precedes each visit to all partitions.
+func (l *reapLine) age(now time.Time) {
+	if len(l.turns) == 0 {
+		l.busySince = now
+	}
+	for _, turn := range l.turns {
+		if turn.share > 0 && now.Sub(turn.began) > longestShare {
+			l.setShare(turn, 0)
+		}
 	}
 }
 
-func (r *reaper) setShare(turn *reapTurn, keys int) {
-	r.taken, turn.share = r.taken+keys-turn.share, keys
+func (l *reapLine) lineUp(id clustermap.PartitionID, hasBacklog bool) {
+	if l.turns[id] == nil {
+		l.turns[id] = &reapTurn{partition: id, hasBacklog: hasBacklog}
+		l.waiting = append(l.waiting, l.turns[id])
+	}
 }
 
-// advance starts the turns that there is room for.
+func (l *reapLine) setShare(turn *reapTurn, keys int) {
+	l.taken, turn.share = l.taken+keys-turn.share, keys
+}
+
+// next starts a turn, or returns nil if none waits or the window has no room.
+func (l *reapLine) next(now time.Time) *reapTurn {
+	if len(l.waiting) == 0 {
+		return nil
+	}
+	turn, share, window := l.waiting[0], fewReaped, leastWindow
+	for busy := now.Sub(l.busySince); busy >= windowDoubling && window < mostWindow; busy -= windowDoubling {
+		window *= 2
+	}
+	if turn.hasBacklog {
+		share = min(max(window/len(l.turns), leastShare), mostShare)
+	}
+	if l.taken+share > window {
+		return nil
+	}
+	l.waiting, turn.began = l.waiting[1:], now
+	l.setShare(turn, share)
+	return turn
+}
+
+func (l *reapLine) end(turn *reapTurn, hasBacklog bool) {
+	l.setShare(turn, 0)
+	if delete(l.turns, turn.partition); hasBacklog {
+		l.lineUp(turn.partition, true)
+	}
+}
+
 func (r *reaper) advance() {
-	for len(r.line) > 0 && r.taken+r.line[0].most <= reapedAtOnce {
-		turn := r.line[0]
-		r.line = r.line[1:]
+	now := time.Now()
+	for turn := r.next(now); turn != nil; turn = r.next(now) {
 		if search := r.searchFor(turn); search == nil {
-			delete(r.turns, turn.partition)
+			r.end(turn, false)
 		} else {
-			turn.began = time.Now()
-			r.setShare(turn, turn.most)
 			r.tasks.Go(search)
 		}
 	}
@@ -97,7 +139,7 @@ func (r *reaper) searchFor(turn *reapTurn) (search func()) {
 	if r.outrunsPump(p) {
 		return nil
 	}
-	return p.SearchOverdue(r.host.Now(), turn.most, func(names [][]byte, isCut bool) { r.reap(turn, names, isCut) })
+	return p.SearchOverdue(r.host.Now(), turn.share, func(names [][]byte, isCut bool) { r.reap(turn, names, isCut) })
 }
 
 // outrunsPump reports whether more expiries might overflow an outbox that is being emptied. A pump that is stuck holds up no expiry.
@@ -111,21 +153,16 @@ func (r *reaper) outrunsPump(p *values.Partition) bool {
 
 // reap leaves a failure to the next search, which finds the same keys.
 func (r *reaper) reap(turn *reapTurn, names [][]byte, isCut bool) {
+	defer r.Post(r.advance)
 	if len(names) == 0 {
-		r.end(turn, false)
+		r.end(turn, isCut && !turn.hasBacklog) // the few that it has looked at may all be locked
 		return
 	}
 	r.setShare(turn, min(turn.share, len(names)))
 	request := &call.Request{Partition: turn.partition, Write: true, Payload: command.Reap.OwnPayload(names...)}
-	request.Owner = ownRequest(func() { r.end(turn, isCut && succeeded(request)) })
+	request.Owner = ownRequest(func() {
+		r.end(turn, isCut && succeeded(request))
+		r.Post(r.advance)
+	})
 	r.Submit([]*call.Request{request})
-	r.Post(r.advance)
-}
-
-func (r *reaper) end(turn *reapTurn, hasMore bool) {
-	r.setShare(turn, 0)
-	if delete(r.turns, turn.partition); hasMore {
-		r.lineUp(turn.partition, manyReaped)
-	}
-	r.Post(r.advance)
 }

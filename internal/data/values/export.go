@@ -57,7 +57,7 @@ func (s *Snapshot) WalkState(visitor Visitor) error {
 	return s.Read(func(scan, _ records.ScanFunc) error { return s.walkOutbox(scan, visitor) })
 }
 
-// WalkKeys is WalkState without what has yet to be told, which is of no use to a restore.
+// WalkKeys is WalkState without what has yet to be told.
 func (s *Snapshot) WalkKeys(visitor Visitor) error {
 	untold := *s
 	untold.events = nil

@@ -6,6 +6,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/data/records"
+	"lanternfall.example/tallow/internal/proto/feed"
 )
 
 // A partition's outbox has the changes that its feeds have yet to get. Package feed has the rules.
@@ -45,6 +46,13 @@ func (tx *Tx) AddToOutbox(change []byte) {
 	tx.outbox = wire.AppendBytes(tx.outbox, change)
 	if tx.records.Feeds.Tail += uint64(len(tx.outbox) - before); len(tx.outbox) >= outboxRecordBytes {
 		tx.writeOutbox()
+	}
+}
+
+// AddForFeed appends a packed record from a backup, if the partition has a feed of that name.
+func (tx *Tx) AddForFeed(name string, record []byte) {
+	if events := tx.partition.Events(); events != nil && events.FeedNamed(name) != nil {
+		tx.AddToOutbox(append(feed.StartChange(nil, tx.Time(), binary.AppendUvarint(nil, events.FeedNamed(name).ID)), record...))
 	}
 }
 

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/exec/transfer"
@@ -225,5 +227,22 @@ func TestScratchKeysOfRelease04AreNotFed(t *testing.T) {
 	a.finish(true)
 	if records := n.takeRecords(); len(records) != 1 || records[0].Field("key").Text() != "{7}moved:0" {
 		t.Fatalf("the feed has %v", records)
+	}
+}
+
+func TestBackupHasTheKeysThatAwaitReaping(t *testing.T) {
+	t.Parallel()
+	n := fedNode(t)
+	n.do("SET timer tower PX 5")
+	n.takeRecords()
+	n.now += 10
+	n.apply(n.nextEntry(nil), nil)
+	var file bytes.Buffer
+	var source *snapshot.Snapshot
+	n.onCore(func() { source = n.engine.Snapshot(testPartition) })
+	defer source.Close()
+	n.check(transfer.Export(&file, source))
+	if !bytes.Contains(file.Bytes(), []byte("tower")) {
+		t.Fatalf("the backup is %q", file.Bytes())
 	}
 }

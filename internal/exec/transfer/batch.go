@@ -11,6 +11,7 @@ import (
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/feed"
 	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
@@ -30,6 +31,7 @@ import (
 //	        | 8 | bytes |                more of the string
 //	        | 9 |                        the hash has outgrown the order of insertion
 //	        | 10 | expiry | field | value |  an element of a hash that expires
+//	        | 11 | feed | record |       an expiry that the feed of that name had yet to get
 const payloadFormat = call.RestoreTag
 
 const (
@@ -43,6 +45,7 @@ const (
 	itemPiece
 	itemUnordered
 	itemExpiringField
+	itemExpiry
 )
 
 // Probe is the payload of a read that returns a partition's key count, and the number of its next batch, as varints.
@@ -107,6 +110,8 @@ type Items interface {
 	Piece(piece []byte)
 	Unordered()
 	EndKey(expiresAt int64, frozen bool)
+	// Expiry has a packed feed.Record.
+	Expiry(feedName, record []byte)
 	Request(record idtable.Record) error
 	Horizon(horizon int64)
 	Forgotten(dates idtable.Span)
@@ -174,6 +179,11 @@ func (b *Builder) EndKey(expiresAt int64, frozen bool) {
 		mark = 1
 	}
 	b.payload = wire.AppendUint(b.payload, itemEndOfKey, uint64(expiresAt), mark)
+}
+
+// Expiry implements Items.
+func (b *Builder) Expiry(feedName, record []byte) {
+	b.payload = wire.AppendBytes(wire.AppendBytes(append(b.payload, itemExpiry), feedName), record)
 }
 
 // Request implements Items.
@@ -259,6 +269,8 @@ func (i ignored) Request(record idtable.Record) error {
 	return nil
 }
 
+func (i ignored) Expiry(_, _ []byte) { *i.level = max(*i.level, clustermap.Level7) }
+
 func (ignored) Piece([]byte)           {}
 func (ignored) Unordered()             {}
 func (ignored) EndKey(int64, bool)     {}
@@ -293,6 +305,12 @@ func (b Batch) Walk(items Items) error {
 		case item == itemEndOfKey && kind != values.TypeNone:
 			kind = values.TypeNone
 			items.EndKey(int64(in.Uint()), in.Uint() != 0)
+		case item == itemExpiry:
+			name, record := in.Bytes(), in.Bytes()
+			if !feed.IsExpiry(record) {
+				return wire.ErrMalformed
+			}
+			items.Expiry(name, record)
 		case item == itemRequest:
 			if err := eachRecord(in.Bytes(), items.Request); err != nil {
 				return err

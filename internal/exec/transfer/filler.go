@@ -121,6 +121,8 @@ func (f *filler) EndKey(expiresAt int64, frozen bool) {
 	f.key.RestoreExpiry(expiresAt)
 }
 
+func (f *filler) Expiry(feedName, record []byte) { f.tx.AddForFeed(string(feedName), record) }
+
 // requestIDs ends the batch's pauses, since no rollback undoes a change to the table.
 func (f *filler) requestIDs() *idtable.Table {
 	f.addScores()

@@ -8,6 +8,7 @@ import (
 	"lanternfall.example/tallow/internal/data/idtable"
 	"lanternfall.example/tallow/internal/data/snapshot"
 	"lanternfall.example/tallow/internal/data/values"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // A partition is exported as a snapshot stream. In place of the request-ID table's
@@ -28,7 +29,11 @@ const (
 func Export(destination io.Writer, source *snapshot.Snapshot) error {
 	source.State.Blocks = nil
 	stream := snapshot.NewWriter(destination)
-	if err := source.WalkKeys(stream); err != nil {
+	walk := source.WalkState
+	if source.State.Settings.Level < clustermap.Level7 { // older tools take an outbox for damage
+		walk = source.WalkKeys
+	}
+	if err := walk(stream); err != nil {
 		return err
 	}
 	var group []byte
@@ -72,6 +77,7 @@ type Visitor interface {
 	Begin(partition values.PartitionInfo) error
 	Key(key values.KeyInfo) error
 	Element(element values.Element) error
+	Outbox(piece []byte) error
 	Request(record idtable.Record) error
 	Forgotten(dates idtable.Span) error
 }
@@ -83,8 +89,6 @@ func ReadExport(source io.Reader, visitor Visitor) error {
 }
 
 type requestReader struct{ Visitor }
-
-func (requestReader) Outbox([]byte) error { return wire.ErrMalformed }
 
 func (r requestReader) RequestIDs(key, value []byte) error {
 	if len(key) > 0 && key[0] == keyRequests {

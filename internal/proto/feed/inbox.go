@@ -49,16 +49,29 @@ type mark struct {
 
 // Admit reports whether a change is new to the stream, and notes it (F1).
 func (in *Inbox) Admit(source Source, end uint64) bool {
-	i, found := slices.BinarySearchFunc(in.marks, source.Partition, func(m mark, id clustermap.PartitionID) int { return cmp.Compare(m.Partition, id) })
+	i, found := in.findMark(source.Partition)
 	if !found {
 		in.marks = slices.Insert(in.marks, i, mark{})
 	}
-	last := &in.marks[i]
-	isNew := cmp.Or(cmp.Compare(source.Era, last.Era), cmp.Compare(end, last.end)) > 0
+	isNew := !in.marks[i].covers(source, end)
 	if isNew {
-		*last = mark{source, end}
+		in.marks[i] = mark{source, end}
 	}
 	return isNew
+}
+
+// Has reports whether the stream has had a change.
+func (in *Inbox) Has(source Source, end uint64) bool {
+	i, found := in.findMark(source.Partition)
+	return found && in.marks[i].covers(source, end)
+}
+
+func (in *Inbox) findMark(id clustermap.PartitionID) (index int, found bool) {
+	return slices.BinarySearchFunc(in.marks, id, func(m mark, id clustermap.PartitionID) int { return cmp.Compare(m.Partition, id) })
+}
+
+func (m mark) covers(source Source, end uint64) bool {
+	return cmp.Or(cmp.Compare(source.Era, m.Era), cmp.Compare(end, m.end)) <= 0
 }
 
 // Close follows the deletion of the stream.

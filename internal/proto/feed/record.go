@@ -120,6 +120,18 @@ func Peek(packed []byte) (Op, []byte) {
 	return Op(op), key
 }
 
+// IsExpiry reports whether some bytes are a whole packed record of one.
+func IsExpiry(packed []byte) bool {
+	if len(packed) == 0 || len(packed) > MaxFieldBytes {
+		return false
+	}
+	in := wire.NewReader(packed[1:])
+	r := Record{Op: Op(in.Uint()), Version: in.Uint(), ID: in.Bytes(), Key: in.Bytes(), Reply: in.Bytes()}
+	r.Args = [][]byte{r.Key}
+	_, err := resp.Decode(r.Reply, resp.RESP2)
+	return r.Op == Expired && err == nil && bytes.Equal(r.Append(nil), packed)
+}
+
 // AppendFields appends a packed record as a reader gets it, in a neutral reply. Its arguments and its reply are in JSON.
 func AppendFields(dst, packed []byte) []byte {
 	in := wire.NewReader(packed[1:])

@@ -16,6 +16,7 @@ import (
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/transfer"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/feed"
 	"lanternfall.example/tallow/internal/tap"
 )
 
@@ -35,7 +36,7 @@ type tally struct {
 	keys, requests int64
 	generation     uint32
 	shelf          []byte
-	events         clustermap.PackedEvents
+	feeds          feedState
 	largest        largestSets // nil if they don't matter
 	// sortedSet is the key being read, if its type has an elementMemory.
 	sortedSet     sortedSetSize
@@ -43,7 +44,8 @@ type tally struct {
 }
 
 func (t *tally) Begin(partition values.PartitionInfo) error {
-	t.generation, t.shelf, t.events = partition.Applied.Epoch.Generation(), partition.Scripts, partition.Settings.Events
+	t.generation, t.shelf = partition.Applied.Epoch.Generation(), partition.Scripts
+	t.feeds = feedState{isRead: true, events: partition.Settings.Events, inboxes: feed.UnpackInboxes(partition.Feeds.Inboxes)}
 	return nil
 }
 
@@ -67,6 +69,7 @@ func (t *tally) Element(element values.Element) error {
 	return nil
 }
 
+func (t *tally) Outbox([]byte) error          { t.feeds.hasOutbox = true; return nil }
 func (t *tally) Request(idtable.Record) error { t.requests++; return nil }
 func (*tally) Forgotten(idtable.Span) error   { return nil }
 

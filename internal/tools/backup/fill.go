@@ -81,7 +81,7 @@ func (r *restorer) fillAll(ctx context.Context, attempt uint64) error {
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(all[b].bytes(manifest), all[a].bytes(manifest)) })
 	return c.inParallel(ctx, order, func(ctx context.Context, jobs <-chan int) error {
 		d := dealer{
-			ctx: ctx, primaries: primaryClient{cluster: c}, partitions: partitions, inFlight: inFlight, room: room, highest: r.highest,
+			ctx: ctx, primaries: primaryClient{cluster: c}, partitions: partitions, inFlight: inFlight, room: room, highest: r.highest, feeds: r.feeds,
 			files: fileReader{location: c.location, manifest: manifest, meter: meter},
 		}
 		d.to = &d
@@ -106,10 +106,13 @@ type dealer struct {
 	inFlight *semaphore.Weighted
 	room     int64
 	highest  transfer.Source
+	feeds    []feedState
 
 	span    span
 	targets []target
 	file    clustermap.PartitionID
+	// outboxAt is the offset of the file's next piece of outbox.
+	outboxAt uint64
 	// current is to get the key being read.
 	current *target
 }
@@ -200,6 +203,7 @@ func (d *dealer) Begin(partition values.PartitionInfo) error {
 	for t := range d.heirs {
 		t.batch.Source(source)
 	}
+	d.outboxAt = partition.Feeds.Head
 	return d.packer.Begin(partition)
 }
 

@@ -28,8 +28,18 @@ const (
 // keysOnly is the transfer.Visitor that leaves out the request IDs.
 type keysOnly struct{ *packer }
 
+func (keysOnly) Outbox([]byte) error          { return nil }
 func (keysOnly) Request(idtable.Record) error { return nil }
 func (keysOnly) Forgotten(idtable.Span) error { return nil }
+
+// Key passes over one that only awaited reaping.
+func (k keysOnly) Key(key values.KeyInfo) error {
+	if key.ExpiresAt != 0 && key.ExpiresAt <= k.source.Time {
+		k.batch = nil
+		return nil
+	}
+	return k.packer.Key(key)
+}
 
 func (k keysOnly) Element(element values.Element) error {
 	if k.batch != nil && k.key.Type == values.TypeHash && bytes.Equal(element.Member, transfer.UnfinishedField) {

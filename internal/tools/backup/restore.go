@@ -39,14 +39,14 @@ func Check(ctx context.Context, options Options) (*Manifest, error) {
 type contents struct {
 	largest largestSets
 	shelves [][]byte
-	events  []clustermap.PackedEvents
+	feeds   []feedState
 }
 
 // checkFiles reads some files, and notes their counts in the manifest.
 func (o Options) checkFiles(ctx context.Context, manifest *Manifest, order []int) (contents, error) {
 	count := len(manifest.Partitions)
 	meter, generations := o.newMeter("checking", len(order)), make([]uint32, count)
-	found := contents{make(largestSets, clustermap.SlotCount), make([][]byte, count), make([]clustermap.PackedEvents, count)}
+	found := contents{make(largestSets, clustermap.SlotCount), make([][]byte, count), make([]feedState, count)}
 	err := o.inParallel(ctx, order, func(ctx context.Context, jobs <-chan int) error {
 		files := fileReader{location: o.location, manifest: manifest, meter: meter}
 		for job := range jobs {
@@ -56,7 +56,7 @@ func (o Options) checkFiles(ctx context.Context, manifest *Manifest, order []int
 			}
 			file := &manifest.Partitions[job]
 			file.Keys, file.Requests, generations[job], found.shelves[job] = t.keys, t.requests, t.generation, t.shelf
-			found.events[job] = t.events
+			found.feeds[job] = t.feeds
 			meter.add(1, 0)
 		}
 		return nil
@@ -86,6 +86,8 @@ type restorer struct {
 	// newestOf is set for a share of an archive's newest instant, which the others may not have seen as the newest.
 	newestOf *archive
 	shelves  [][]byte
+	// feeds are by file.
+	feeds []feedState
 	// highest has versions that the old cluster reached after the instant, as by a recovery under wrong clocks.
 	highest transfer.Source
 }
@@ -120,7 +122,7 @@ func Restore(ctx context.Context, options Options) (*Restored, error) {
 	if r.highest, err = source.highestVersions(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.makeFeeds(ctx, newestEvents(found.events)); err != nil {
+	if err := r.prepareFeeds(ctx, source, found.feeds); err != nil {
 		return nil, err
 	}
 	result := &Restored{Manifest: r.manifest, InPart: len(files) < len(r.manifest.Partitions)}

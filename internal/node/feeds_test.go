@@ -1,0 +1,59 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/feed"
+)
+
+func TestGapGoesToTheStreamsThatItConcernsAndNoOthers(t *testing.T) {
+	events := &clustermap.Events{Feeds: []clustermap.Feed{{ID: 1, Name: "all", Shards: 63}}}
+	gap := feed.Change{End: 1, Feeds: []byte{1}, Record: feed.Flushed.Record().Append(nil)}
+	for _, partitions := range []int{1, 300, 4096} {
+		for id := range clustermap.PartitionID(partitions) {
+			s, want := sorting{partitions: partitions, deliveries: map[shardOfFeed]*delivery{}}, map[int]bool{}
+			s.deal(gap, feed.Source{Partition: id}, events)
+			for slot, last := id.Slots(partitions); slot <= last; slot++ {
+				want[int(slot)%63] = true
+			}
+			size := 0
+			for shard := range 63 {
+				d, isHere := s.deliveries[shardOfFeed{1, shard}], clustermap.SlotOf(feed.StreamKey("all", shard)).Partition(partitions) == id
+				if (d != nil) != (want[shard] || isHere) {
+					t.Fatalf("partition %d of %d gives shard %d %v", id, partitions, shard, d)
+				} else if d != nil {
+					size += len(d.batch.Bytes)
+				}
+			}
+			if s.bytes != size {
+				t.Fatalf("a round counts %d of its %d bytes", s.bytes, size)
+			}
+		}
+	}
+}
+
+func TestFeedsGiveWayOnlyWhereThatMakesRoom(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct {
+		why  string
+		room int64
+		want []string
+	}{
+		{"the disk has room", 64 * mib, nil},
+		{"the largest outbox makes enough", 60 * mib, []string{"1 30"}},
+		{"a stream gives only what is missing", 24 * mib, []string{"1 30", "2 10"}},
+		{"some is always kept", -10 * mib, []string{"1 30", "2 18"}},
+		{"something else has filled the disk", -200 * mib, nil},
+	} {
+		var got []string
+		for _, h := range surplusOf([]feedHolding{{3, "", 2 * mib, c.room}, {1, "", 30 * mib, c.room}, {2, "stream", 20 * mib, c.room}}, 3) {
+			got = append(got, fmt.Sprint(h.partition, h.bytes/mib))
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s, but %q go, want %q", c.why, got, c.want)
+		}
+	}
+}
