@@ -28,7 +28,8 @@
 //
 // The client dates its own request IDs by the cluster's time, so its machine's clock doesn't matter. It never changes an ID of
 // yours. When a request of a Stream or Pipeline times out or is cancelled, those behind it to that partition fail too. A later
-// Send may pass a command that waits. Send reports a command that is too long before it returns, so that stops nothing.
+// Send may pass a blocking command, once that has found nothing. Send reports a command that is too long before it returns, so
+// that stops nothing.
 //
 // A pop that has been sent outlasts its context, by Options.Timeout at most: if it has run, the call returns its element. Only in
 // a longer outage does it end with ErrUnknown. While a node looks up a function, other calls on that connection wait.

@@ -43,10 +43,13 @@ type blockingPop struct {
 	// grace is how long it may go on finding out what it has taken, once its context has ended.
 	grace time.Duration
 
-	pop          *ProvisionalPop // may be nil
-	gate         func()          // may be nil
-	place        *linePlace      // may be nil
-	id           []byte
+	pop   *ProvisionalPop // may be nil
+	gate  func()          // may be nil
+	place *linePlace      // may be nil
+	id    []byte
+	// leaveStream, if set, lets the later requests of its stream go on. It is called only once the keys have been found empty.
+	leaveStream  func()
+	isLooking    bool // its rounds don't wait yet
 	isFirstRound bool
 	doubtful     bool // a round under id may have popped
 	needsLease   bool // it is a gateway's plain write, and can't be withdrawn (startby.go)
@@ -58,6 +61,7 @@ func (c Caller) Block(ctx context.Context, cmd *command.Command, began time.Time
 	timeout, _ := cmd.Timeout() // a node reports a bad one
 	b := &blockingPop{client: c.client, Command: cmd, began: began.Sub(processStart), grace: c.client.options.Timeout, id: cmd.RequestID}
 	b.deadline, b.pop, b.gate, b.waiting = b.began+timeout, c.pop, c.gate, cmp.Or(c.waiting, context.Background())
+	b.leaveStream = c.leaveStream
 	b.needsLease = c.lateAt != 0 && !c.pop.isProvisional()
 	if c.mode == forwarded { // nobody waits for the outcome
 		b.grace = longestRun
@@ -113,6 +117,7 @@ func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 	leave := sync.OnceFunc(b.place.leave)
 	defer leave()
 	quickRounds := 0
+	b.isLooking = b.leaveStream != nil
 	for b.isFirstRound = true; ; b.isFirstRound = false {
 		if b.awaitTurn(ctx); !b.goesOn(ctx) {
 			break
@@ -125,7 +130,7 @@ func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 		if quickRounds++; now()-sentAt >= heldRound {
 			quickRounds = 0
 		}
-		b.doubtful = b.doubtful || leavesDoubt(err)
+		b.doubtful, b.isLooking = b.doubtful || leavesDoubt(err), b.isLooking && err != nil
 		if b.waiting.Err() != nil { // if the round has failed, it still returns to its place
 			b.deadline = min(b.deadline, now()+b.client.options.Timeout)
 		}
@@ -192,6 +197,11 @@ func (b *blockingPop) wrapped(id []byte, args [][]byte) (whole [][]byte) {
 func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte, args [][]byte) (Reply, error) {
 	microseconds := func(d time.Duration) string { return strconv.FormatInt(max(d.Microseconds(), 0), 10) }
 	limit := min(b.deadline-now()+time.Microsecond, longestRound)
+	if b.isLooking {
+		limit = 0
+	} else if b.leaveStream != nil && !b.isOver() {
+		b.leaveStream()
+	}
 	age := now() - b.began
 	if b.isFirstRound {
 		age = 0 // so that a primary can tell the waiters that are coming back

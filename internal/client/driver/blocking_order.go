@@ -8,7 +8,7 @@ import (
 )
 
 // lineUp gives a command that goes in rounds its place in the Caller's stream, and returns what runs it there.
-// Later requests may pass one that waits, since it may be waiting for them.
+// Later requests may pass one that has found nothing and waits, since it may be waiting for them.
 func (c Caller) lineUp(ctx context.Context, cmd *command.Command) (run func() (Reply, error)) {
 	if c.stream == noStream {
 		began := time.Now()
@@ -23,8 +23,8 @@ func (c Caller) lineUp(ctx context.Context, cmd *command.Command) (run func() (R
 			if cmd.Writes() || place.followsOwnSlot { // a pop waits from its turn, and a $ stands behind the entries that its stream has added or read
 				began = time.Now()
 			}
-			if cmd.Waits() {
-				place.leave(c.client, false)
+			if cmd.Waits() && c.mode != pipelined {
+				c.leaveStream = func() { place.leave(c.client, false) }
 			}
 			reply, err = c.Block(ctx, cmd, began)
 		}

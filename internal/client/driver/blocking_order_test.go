@@ -37,9 +37,25 @@ func TestPopWaitsFromItsTurn(t *testing.T) {
 	time.Sleep(100 * time.Millisecond)
 	answered := time.Now()
 	write.reply("+OK")
+	receive(t, f.probes).reply("+OK") // its first look finds nothing
 	round := receive(t, f.probes)
 	limit, err := strconv.Atoi(round.args[4])
 	if err != nil || time.Duration(limit)*time.Microsecond < 100*time.Millisecond-time.Since(answered) {
 		t.Errorf("the client sent %q", round)
 	}
+}
+
+func TestStreamPassesABlockingPopOnlyOnceThatHasFoundNothing(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{QuietAfter: time.Hour})
+	stream := c.Stream()
+	send(t, stream, "BLPOP", "q", 0)
+	send(t, stream, "DEL", "q")
+	look := receive(t, f.probes)
+	send(t, c.Caller, "GET", "other") // it takes the connection that the DEL would have
+	if f.nodes[0].expect("GET other"); look.args[4] != "0" {
+		t.Fatalf("the first round is %q, and may wait for the requests behind it", look)
+	}
+	look.reply("+OK")
+	f.nodes[0].expect("DEL q")
 }

@@ -39,7 +39,7 @@ func (b *blockingPop) readRound(ctx context.Context) (Reply, error) {
 	}
 	sources := b.sources()
 	sources[0].args = b.wrapped(nil, sources[0].args)
-	if len(sources) > 1 || b.isOver() {
+	if len(sources) > 1 || b.isOver() || b.leaveStream != nil {
 		if reply, err := b.readEach(ctx, sources); !errors.Is(err, errNothingYet) || b.isOver() {
 			return reply, err
 		}

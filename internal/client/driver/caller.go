@@ -31,20 +31,21 @@ func (f Callback) Receive(reply Reply, err error) { f(reply, err) }
 type Caller struct {
 	client *Client
 	origin
-	home      clustermap.Slot // stands in for the key of a command that has none
-	id        string
-	hasID     bool
-	version   uint64
-	ifVersion bool
-	inPieces  bool
-	gate      func()
-	waiting   context.Context      // see WaitingWhile
-	popsAgain bool                 // see coordinator.Request
-	referral  command.Error        // likewise
-	user      string               // likewise
-	detours   *coordinator.Detours // likewise
-	onReady   func()               // likewise
-	watches   []Command            // an IFUNCHANGED for each watched key
+	home        clustermap.Slot // stands in for the key of a command that has none
+	id          string
+	hasID       bool
+	version     uint64
+	ifVersion   bool
+	inPieces    bool
+	gate        func()
+	waiting     context.Context      // see WaitingWhile
+	leaveStream func()               // see blockingPop
+	popsAgain   bool                 // see coordinator.Request
+	referral    command.Error        // likewise
+	user        string               // likewise
+	detours     *coordinator.Detours // likewise
+	onReady     func()               // likewise
+	watches     []Command            // an IFUNCHANGED for each watched key
 }
 
 // Once returns a Caller whose writes carry the given request ID instead of a fresh one.

@@ -45,7 +45,7 @@ func (c *Conn) describe(op *Call, parsed *command.Command) {
 	traits := writeTraits(parsed.Writes(), hasID, !op.Takes || parsed.TakesAndUpdates() && !blocks) |
 		traitIf(parsed.MayOutgrow(), pipeline.ReturnsData) | traitIf(parsed.IsWritingScript(), pipeline.Script) |
 		traitIf(spec.Is(command.IncrementsScore), pipeline.Increment) | traitIf(spec.Is(command.ReturnsRange), pipeline.Range) |
-		traitIf(parsed.ScriptMayPublish, pipeline.Publisher) | traitIf(blocks, pipeline.Blocking) | traitIf(isTrim(spec), pipeline.Trim)
+		traitIf(parsed.ScriptMayPublish, pipeline.Publisher) | traitIf(blocks, pipeline.Blocking) | traitIf(spec.Is(command.Trims), pipeline.Trim)
 	c.pipe.Describe(&op.Command, traits, parsed.Staging(), parsed.Key)
 	if spec.Is(command.ReturnsRange) {
 		op.PageBytes = parsed.MostPageBytes()
@@ -53,15 +53,6 @@ func (c *Conn) describe(op *Call, parsed *command.Command) {
 	if op.Takes && parsed.IsRevocable() && (!parsed.NamesPop || !parsed.SpansSlots()) {
 		op.NotePop(parsed)
 	}
-}
-
-// isTrim lists the commands that are a [pipeline.Trim].
-func isTrim(spec *command.Spec) bool {
-	switch spec.Name {
-	case "ltrim", "xtrim", "zremrangebyrank", "zremrangebyscore", "expire", "pexpire", "expireat", "pexpireat":
-		return true
-	}
-	return false
 }
 
 // describeBlock is describe for a block.

@@ -48,6 +48,8 @@ const (
 	AddsScores
 	// IncrementsScore marks one of those that adds an amount to one score, and removes nothing.
 	IncrementsScore
+	// Trims marks a write that only shortens its one key, or sets when that expires.
+	Trims
 	// ReadsScores marks a read of some members' scores or ranks, or of how many a sorted set has.
 	ReadsScores
 	// StreamsResult marks a write whose keys' sizes tell how large a result it will store, and whether it will stream that and load nothing.

@@ -35,7 +35,7 @@ var listFamily = family{
 			"key BEFORE|AFTER pivot element", "O(N)", "Inserts an element next to another."},
 		{145, "lrem", level0, 4, Write | StreamsResult, oneKey, FoundElements, LoadValue, NoMerge,
 			"key count element", "O(N)", "Removes elements that equal a value."},
-		{146, "ltrim", level0, 4, Write, oneKey, OutsideRanks, LoadTrimmed, NoMerge,
+		{146, "ltrim", level0, 4, Write | Trims, oneKey, OutsideRanks, LoadTrimmed, NoMerge,
 			"key start stop", "O(M)", "Keeps only the elements between two positions."},
 	},
 }

@@ -15,7 +15,7 @@ var streamFamily = family{
 		{384, "xadd", clustermap.Level4, -5, grow | AddsEntry | Enqueues | ReadsClock, oneKey, NoElements, LoadStream, NoMerge,
 			"key [NOMKSTREAM] [MAXLEN [~] length|MINID [~] id] [LIMIT count] *|new-id field value [field value ...]", "O(log N + trimmed)",
 			"Appends an entry, and may trim the oldest."},
-		{385, "xtrim", clustermap.Level4, -4, Write, oneKey, FoundElements, LoadStream, NoMerge,
+		{385, "xtrim", clustermap.Level4, -4, Write | Trims, oneKey, FoundElements, LoadStream, NoMerge,
 			"key MAXLEN|MINID [=|~] threshold [LIMIT count]", "O(log N + M)", "Removes the oldest entries."},
 		{386, "xdel", clustermap.Level4, -3, Write, oneKey, NamedElements, LoadStream, NoMerge,
 			"key id [id ...]", "O(log N) per ID", "Removes entries."},
