@@ -103,3 +103,13 @@ func TestNoCommandChangesAFrozenKey(t *testing.T) {
 		}
 	}
 }
+
+func TestTinyTieBreakIsNotTakenForNone(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	n.do("ZINCRTIE board 1000000000000 ann 0.00000001; ZINCRTIE board 5 ann 0.9")
+	n.do("ZINCRTIE board 5 zoe 0.9; ZINCRTIE board 1000000000000 zoe 0.00000001")
+	n.do("ZINCRTIE board 1 big 0.00000001; ZINCRTIE board 1000000000000 big 0.9; ZINCRTIE board 4 big 0.9")
+	const least = ",1000000000005.0001"
+	n.expect("ZMSCORE board ann zoe big", "*["+least+" "+least+" "+least+"]")
+	n.expect("ZINCRTIE board 4503599627370496 huge 0.5", ",4503599627370496") // which leaves no room for a fraction
+}

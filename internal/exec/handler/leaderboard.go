@@ -72,8 +72,12 @@ func addPointsWithTieBreak(c *run) {
 	if kept := old - math.Floor(old); kept > 0 && !c.isOld() {
 		tieBreak = min(tieBreak, kept)
 	}
-	// A fraction just under 1 could round up and so be taken for another point.
-	score := min(points+tieBreak, math.Nextafter(points+1, points))
+	// Rounding must turn a fraction neither into none, nor into another point.
+	score := points + tieBreak
+	if tieBreak > 0 && c.Level() >= sinceTieBreaksLast {
+		score = max(score, math.Nextafter(points, math.Inf(1)))
+	}
+	score = min(score, math.Nextafter(points+1, points))
 	putScore(board, member, score)
 	c.score(score)
 }

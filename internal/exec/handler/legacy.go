@@ -28,6 +28,8 @@ const (
 	sinceCountsNameHistories = clustermap.Level7
 	// IFNE is a syntax error in SET.
 	sinceIfDifferent = clustermap.Level6
+	// A tie-break that is too small for its score is rounded to none, so that any later one replaces it.
+	sinceTieBreaksLast = clustermap.Level7
 )
 
 // isOld reports whether the call follows release 0.1, even in the texts of errors, since a request ID may have stored one.
