@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -37,9 +38,30 @@ func fixedArgs(cmds []redis.Cmder) ([][]any, error) {
 				return nil, fmt.Errorf("redis: can't marshal %T (implement encoding.BinaryMarshaler)", arg)
 			}
 		}
-		commands[i] = args
+		commands[i] = withKeysInOrder(args)
 	}
 	return commands, nil
+}
+
+// withKeysInOrder sorts the pairs of MSET and its kind. go-redis takes them from a map in random order, and a request ID belongs
+// to the first key, so a repeat would run again. The sort is stable, so the last value of a key still counts.
+func withKeysInOrder(args []any) []any {
+	if len(args) == 0 {
+		return args
+	}
+	first, end := 1, len(args)
+	switch name, _ := args[0].(string); {
+	case strings.EqualFold(name, "msetex"):
+		first, end, _ = movableKeyPositions(args)
+		end++
+	case !strings.EqualFold(name, "mset") && !strings.EqualFold(name, "msetnx"):
+		return args
+	}
+	if end <= first || end > len(args) || (end-first)%2 != 0 {
+		return args // the server says what is wrong with it
+	}
+	pairs := slices.SortedStableFunc(slices.Chunk(args[first:end], 2), func(a, b []any) int { return strings.Compare(text(a[0]), text(b[0])) })
+	return slices.Concat(args[:first], slices.Concat(pairs...), args[end:])
 }
 
 // text returns an argument as go-redis sends it.

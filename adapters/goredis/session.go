@@ -139,6 +139,7 @@ func (s *session) runKeyless(ctx context.Context, cmd redis.Cmder, passOn redis.
 	if s.walks && s.adapter.walk(ctx, cmd) {
 		return cmd.Err()
 	}
+	cmd.SetErr(nil) // a cluster client follows a redirect with the same Cmder
 	err := cmp.Or(passOn(ctx, []redis.Cmder{cmd}), cmd.Err())
 	s.noteSelect(cmd, err)
 	return err

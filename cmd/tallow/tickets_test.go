@@ -13,7 +13,9 @@ func TestEdgeLosesItsLoginsWithItsSecret(t *testing.T) {
 	r := &rotation{t: t, dir: t.TempDir()}
 	r.write("secret", "old-secret")
 	r.Cluster = testcluster.Start(t, testcluster.Options{Nodes: 4, Partitions: 1, Env: []string{"TALLOW_CLUSTER_SECRET_FILE=" + r.path("secret")}})
-	r.await("a board", func() bool { return strings.HasPrefix(converse(t, r.Primary("board").Addr, nil, "ZADD board 1 ann"), ":") })
+	r.await("a board", func() bool {
+		return strings.HasPrefix(converse(t, r.Primary("board").Addr, nil, "ZADD board 1 ann"), ":")
+	})
 	r.MustRun("hot", "board", "--edges", "1")
 	logins := func() (all []string) {
 		for _, node := range r.Nodes {

@@ -18,6 +18,8 @@ const (
 	sinceKeyslot = clustermap.Level5
 	// acl_check_cmd allows DROPREPLY to any user with a pattern that matches its key.
 	sinceStrictDropReply = clustermap.Level5
+	// A script's own error may begin like the refusal of a connection, or of a request ID's date.
+	sinceErrorsInviteNoRetry = clustermap.Level7
 )
 
 // spendFrom is for a price that came with a feature level.

@@ -108,12 +108,22 @@ func (m *machine) replyToFailure(failed *failure) []byte {
 	if failed.at.chunk != "" {
 		message += fmt.Sprintf(" script: on @%s:%d.", failed.at.chunk, failed.at.line)
 	}
-	return resp.AppendError(m.out[:0], string(command.ScriptError(message)))
+	return resp.AppendError(m.out[:0], m.ownError(message))
+}
+
+// ownError keeps clients from taking a script's error for the server's, and so from running the script again.
+func (m *machine) ownError(message string) string {
+	reply := string(command.ScriptError(message))
+	invitesRetry := strings.HasPrefix(reply, "ERR max number of clients") || strings.HasPrefix(reply, "ERR this request ID ")
+	if invitesRetry && m.program.level >= sinceErrorsInviteNoRetry {
+		return command.ScriptFailed + reply
+	}
+	return reply
 }
 
 func (m *machine) replyTo(result value) []byte {
 	if message, ok := textField(asTable(result), text("err")); ok {
-		return resp.AppendError(m.out[:0], string(command.ScriptError(asLine(message))))
+		return resp.AppendError(m.out[:0], m.ownError(asLine(message)))
 	}
 	m.out = m.appendReply(m.out[:0], result, 0)
 	return m.out

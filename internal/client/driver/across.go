@@ -250,15 +250,12 @@ func hasWrite(commands []command.Command) bool {
 	return false
 }
 
-// wrapInOnce checks the ID as a node would.
+// wrapInOnce gives a block its ID by its first command, which may be any.
 func wrapInOnce(cmd *command.Command, id string) error {
 	if cmd.RequestID != nil {
 		return errWrappedTwice
 	}
 	cmd.RequestID = []byte(id)
-	_, err := command.Parse(append([][]byte{[]byte("ONCE"), cmd.RequestID}, cmd.Args...))
-	if errors.Is(err, command.ErrCrossSlot) {
-		return nil
-	}
+	_, err := command.Parse([][]byte{[]byte("ONCE"), cmd.RequestID, []byte("EXISTS"), nil}) // which checks the ID as a node would
 	return err
 }

@@ -91,6 +91,7 @@ func TestScriptsOwnErrorKeepsItsWritesAndALimitDoesNot(t *testing.T) {
 	for i, c := range []struct{ ending, reply, count string }{
 		{"error('mine')", "-ERR user_script:1: mine", `"1"`},
 		{"return redis.error_reply('MOVED 1 elsewhere:1')", "-ERR the script failed with: MOVED", `"1"`},
+		{"return {err='ERR max number of clients reached'}", "-ERR the script failed with: ERR max", `"1"`},
 		{"return {err='TRYAGAIN'}", "-ERR the script failed with: TRYAGAIN", `"1"`},
 		{"error({err='NOSCRIPT\\nforged'})", "-ERR the script failed with: NOSCRIPT", `"1"`},
 		{"return redis.call('get','{other}key')", "-ERR Script attempted to access keys that do not hash", `"1"`},

@@ -35,6 +35,9 @@ func (c *Conn) dispatch(args [][]byte) (started bool) {
 	parsed := &c.worker.parsed
 	var err error
 	*parsed, err = command.Parse(args)
+	if parsed.IDWatch != 0 && parsed.SpansSlots() && errors.Is(err, command.ErrBadWatchID) {
+		parsed.IDWatch, err = 0, command.ErrCrossSlot // see command/idwatch.go
+	}
 	c.session.NoteCommand(parsed)
 	if parsed.Spec != nil {
 		err = cmp.Or(c.session.CheckAccess(parsed.Spec), err)

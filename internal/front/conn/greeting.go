@@ -18,16 +18,15 @@ func IsMode(subcommand string) bool { return slices.Contains(modes, subcommand) 
 // HasBegun reports whether the client has sent more than a greeting.
 func (c *Conn) HasBegun() bool { return c.hasBegun }
 
+var (
+	greetings  = []*command.Spec{specOf("auth"), specOf("hello"), specOf("ping"), specOf("readonly")}
+	extensions = specOf("tallow")
+)
+
 func isGreeting(parsed *command.Command) bool {
-	if parsed.Spec == nil {
-		return false
+	if parsed.Spec != extensions || len(parsed.Args) < 2 {
+		return slices.Contains(greetings, parsed.Spec)
 	}
-	switch parsed.Spec.Name {
-	case "auth", "hello", "ping", "readonly":
-		return true
-	case "tallow":
-		subcommand := session.Subcommand(parsed.Args)
-		return subcommand == "time" || subcommand == "routes" || subcommand == "watch" || IsMode(subcommand)
-	}
-	return false
+	subcommand := session.Subcommand(parsed.Args)
+	return subcommand == "time" || subcommand == "routes" || subcommand == "watch" || IsMode(subcommand)
 }

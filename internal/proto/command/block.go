@@ -113,9 +113,6 @@ func (b *Block) Check() error {
 	if len(b.requestID) > 0 && !b.namesKey {
 		return ErrIDWithoutKey
 	}
-	if b.idWatch != 0 && b.spans {
-		return ErrBadWatchID
-	}
 	return nil
 }
 
@@ -173,7 +170,11 @@ const maxKeptBlockBytes = 4 << 10
 
 // AppendPayload appends the block's payload. Its reply is that of EXEC.
 func (b *Block) AppendPayload(payload []byte) []byte {
-	return b.appendBody(appendHeader(payload, b.flags|flagBlock, b.requestID, b.idWatch))
+	idWatch := b.idWatch
+	if b.spans { // see idwatch.go
+		idWatch = 0
+	}
+	return b.appendBody(appendHeader(payload, b.flags|flagBlock, b.requestID, idWatch))
 }
 
 func (b *Block) appendBody(payload []byte) []byte {

@@ -3,6 +3,8 @@ package command
 import "strconv"
 
 // WatchID and IFWATCHED keep the retries of a pipeline in their order. exec/engine/idwatch.go explains how.
+// That order is kept within a partition. A write across slots is repeated under its ID alone, and a gateway drops its IFWATCHED,
+// since an adapter can't know which keys a script will use. A refusal would pass for the write's own error.
 var WatchID, ifWatchedSpec = byName["watchid"], byName["ifwatched"]
 
 // ErrBadWatchID is the reply to any other use of the two.

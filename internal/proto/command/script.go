@@ -186,13 +186,16 @@ func (d Digest) ShelfKey() []byte { return ShelfKey(int(clustermap.SlotOf(d[:]))
 // reservedCodes promise that nothing was changed, or have clients send the command again, though they are no Refusal.
 var reservedCodes = []string{"ASK", "CROSSSLOT", "DROPPED", "EXECABORT", "IDEXPIRED", "IDREUSED", "MASTERDOWN", "NOAUTH", "NOPERM", "NOSCRIPT", "READONLY", "WRONGPASS"}
 
+// ScriptFailed goes before a script's own error that would pass for the server's.
+const ScriptFailed = "ERR the script failed with: "
+
 // ScriptError returns the reply for a script's own error, which may follow writes. One that would pass for a refusal gets another code.
 func ScriptError(message string) Error {
 	line := strings.NewReplacer("\r", " ", "\n", " ").Replace(message)
 	code, _, _ := strings.Cut(line, " ")
 	_, isMisdated := requestid.ParseRefusal(line)
 	if isMisdated || Error(line).RefusalWithinSlot() != NotRefused || slices.Contains(reservedCodes, code) {
-		return Error("ERR the script failed with: " + line)
+		return Error(ScriptFailed + line)
 	}
 	return Error(line)
 }
