@@ -16,7 +16,7 @@ func TestLostUnionAcrossSlotsIsRepeated(t *testing.T) {
 			scene{only: "gateway", play: func(b bench) {
 				day := b.stranger()
 				b.expect(b.order("calls", "ZADD "+day+" 10 ann"), "1")
-				b.expectDespite(fault, b.order("pipeline", "ZUNIONSTORE @season 2 @season "+day, "EXPIRE @season 9999", "DEL "+day), "1 (?:1|[tT]rue) 1")
+				b.expectDespite(fault, b.order("pipeline", "ZUNIONSTORE @season 2 @season "+day, "EXPIRE @season 9999", "DEL "+day), "1 (?:1|true|OK) 1")
 				b.expect(b.order("calls", "ZCOUNT @season 10 10"), "1")
 			}}.playAll(t, cluster)
 		})
