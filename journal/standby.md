@@ -101,7 +101,7 @@ It found one fault, in new code: after `forget` without an instant, a node that 
 ### Limits
 
 - No cut succeeds while a source partition lacks a primary.
-- Only the source's controllers are told of a promotion. Its nodes serve until those hear, and after a restart too.
+- A source's node serves until it or its controllers [hear of the promotion](bugs/old-source-serves-without-controllers.md).
 - Standbys of one source know nothing of each other, so [two can be promoted](bugs/two-successors.md) while it is away.
 - While a partition is copied anew, one replica alone holds the instant.
 - A folder put together from data of before `follow` and a log of after it would pass for the source's. The simulator does not make one.

@@ -26,10 +26,11 @@ type cutter struct {
 // reportEnds says where the logs end, and holds them there for the given time at most.
 func (c *cutter) reportEnds(hold time.Duration) transfer.Reply {
 	n, reply := c.node, stoppingReply
-	if refusal := n.Map().Standby.Role.Refusal(); clustermap.IsForAnotherCluster(refusal) { // its data is not that of this moment
-		return transfer.Reply{Outcome: transfer.Again, Reason: "another cluster takes the writes, so back up or archive that one"}
-	}
 	n.onHost(func() {
+		if n.host.IsFenced() || clustermap.IsForAnotherCluster(n.host.Map().Standby.Role.Refusal()) { // its data is not that of this moment
+			reply = transfer.Reply{Outcome: transfer.Again, Reason: "another cluster takes the writes, so back up or archive that one"}
+			return
+		}
 		if hold == 0 {
 			c.ends = n.host.Ends()
 		} else if c.ends = n.host.HoldEnds(); c.ends == nil {

@@ -17,6 +17,9 @@ func (n *Node) findings() (found control.Findings) {
 	if n.puller != nil && n.host.IsCramped() {
 		found.Problem("it takes nothing from the source until its disk has more room")
 	}
+	if n.host.IsFenced() {
+		found.Problem(fencedFinding)
+	}
 	if n.damagedStores.Load() > 0 {
 		found.Notice("it has set damaged data aside; check its disk, and delete %s once the cluster is healthy", n.folder.path(damagedDir))
 	}

@@ -90,6 +90,8 @@ func (n *Node) servePeer(conn *peer.Conn) {
 		err = clustermap.ErrOldRelease
 	case purpose == control.CutPurpose:
 		err = unlessHungUp(n.serveCuts(conn))
+	case purpose == control.FencePurpose:
+		err = unlessHungUp(n.takeFence(conn))
 	case purpose == survey.Purpose:
 		err = survey.Serve(conn, n.answerSurvey)
 	case purpose == purposeUsers && !errors.Is(err, errOtherHistory): // an admin command may call too

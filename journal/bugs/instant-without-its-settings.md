@@ -16,4 +16,4 @@ The poll stays, since it brings the routes, and newer settings while no cut succ
 
 **Cost.** One whole map crosses the link for each second in which it has changed. A source of release 0.5 sends none, so only the first and third ways are closed until it is upgraded.
 
-**Tests.** `TestAnInstantComesWithItsSettingsWhateverTheSourceDoesNext`, `TestAStandbyLearnsItsSourcesControllers` and `TestSettingsComeWithTheInstantWhileTheSourcesControllersAreDown`.
+**Tests.** `TestAnInstantComesWithItsSettingsWhateverTheSourceDoesNext`, `TestAStandbyLearnsItsSourcesControllers` and `TestAPromotionWhileTheSourcesControllersAreDown`.

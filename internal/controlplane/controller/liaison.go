@@ -21,7 +21,7 @@ import (
 // and asks for cuts (S1). A promoted cluster's tells its old sources that they have been replaced.
 
 const (
-	cutInterval = time.Second
+	cutInterval, fenceInterval = time.Second, time.Second
 	// peerPollInterval is how often the other controllers are asked, and how soon a cut that failed is tried again.
 	peerPollInterval = 250 * time.Millisecond
 	// hurriedCutInterval is for a source that has stopped its writes for a switch.
@@ -93,6 +93,23 @@ func (s *server) keepLiaison(ctx context.Context, group *sync.WaitGroup) {
 				tell(func(d *failover.Director) { d.HearNotice(source.Cluster, err) })
 			})
 		})
+		for _, address := range source.PeerAddrs {
+			group.Go(func() { s.keepFencing(ctx, address, control.Fence{Source: source.Cluster, Term: m.Standby.Term}) })
+		}
+	}
+}
+
+// keepFencing tells one node of an old source again and again, since it may have been out of reach or have restarted.
+func (s *server) keepFencing(ctx context.Context, address string, fence control.Fence) {
+	frame, _ := cbor.Marshal(fence) // this type always encodes
+	hello := peer.Hello{Purpose: control.FencePurpose, Cluster: fmt.Sprintf("%016x", uint64(fence.Source)), Sender: "a successor"}
+	for ; ctx.Err() == nil; sleepFor(ctx, fenceInterval, nil) {
+		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
+		if link, err := peer.Dial(dialing, address, s.config.Credentials, hello); err == nil {
+			_ = link.WriteFrame(frame)
+			_ = link.Close()
+		}
+		cancel()
 	}
 }
 

@@ -22,12 +22,16 @@ func (e *edit) promote(order *Promote, unixSeconds int64) error {
 	case order.Yield != 0 && own.Instant.Yield != order.Yield:
 		return errors.New("the instant is not the source's last")
 	}
+	old := clustermap.Predecessor{Cluster: e.Map.Standby.Peer, Seeds: e.Map.Standby.Seeds, Heir: e.Map.Cluster}
+	if e.Map.Level >= clustermap.Level7 {
+		old.PeerAddrs = e.lastSource().PeerAddrs
+	}
 	if err := e.goOnFromInstant(unixSeconds); err != nil {
 		return err
 	}
 	standby := e.changeStandby()
 	if standby.Promotion.Switched = order.Yield != 0; order.Yield == 0 {
-		standby.Untold = append(without(standby.Untold, standby.Peer), clustermap.Predecessor{Cluster: standby.Peer, Seeds: standby.Seeds, Heir: e.Map.Cluster})
+		standby.Untold = append(without(standby.Untold, standby.Peer), old)
 	}
 	standby.Seeds = nil
 	return nil

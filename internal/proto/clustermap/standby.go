@@ -82,6 +82,8 @@ type Predecessor struct {
 	Seeds   []string  `cbor:"2,keyasint,omitempty"`
 	// Heir is that standby.
 	Heir ClusterID `cbor:"3,keyasint,omitempty"`
+	// PeerAddrs are those of its nodes, which are told too. They need Level7.
+	PeerAddrs []string `cbor:"4,keyasint,omitempty"`
 }
 
 // Limit returns the last entry that a Following replica may apply, given where its data stands (S2).

@@ -33,6 +33,16 @@ type CutReply struct {
 	Map *clustermap.Delta `cbor:"3,keyasint,omitempty"`
 }
 
+// FencePurpose opens a link from a promoted cluster's controller to a node of its old source. It carries one Fence, and no answer.
+const FencePurpose = "fence"
+
+// A Fence tells a node that its cluster has been replaced, since its own controllers may be down or out of reach.
+type Fence struct {
+	Source clustermap.ClusterID `cbor:"1,keyasint,omitempty"`
+	// Term is the successor's. The fence stands until the node's map has reached it.
+	Term uint64 `cbor:"2,keyasint,omitempty"`
+}
+
 // A Holding is what one replica of a standby has on its disk.
 type Holding struct {
 	Partition clustermap.PartitionID `cbor:"1,keyasint,omitempty"`

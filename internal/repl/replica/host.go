@@ -41,8 +41,9 @@ type Host struct {
 	lastTick time.Duration
 	clock    clock
 	stalled  bool
-	cramped  bool // see SetCramped
-	closed   bool // see Closed
+	cramped  bool   // see SetCramped
+	closed   bool   // see Closed
+	fence    uint64 // see Fence
 	vitals   vitals.Monitor
 
 	clusterMap *clustermap.Map

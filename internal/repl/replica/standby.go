@@ -136,7 +136,7 @@ func (r *Replica) mustDiscard(assignment clustermap.Replica) bool {
 // noteStandby follows a change in the cluster's role, its source or its instant.
 func (h *Host) noteStandby(previous *clustermap.Standby) {
 	next := &h.clusterMap.Standby
-	h.closed = !next.Role.ServesClients()
+	h.reviewClosing()
 	for _, r := range h.replicas {
 		if r == nil || r.busy {
 			continue

@@ -38,7 +38,7 @@ func (r *region) awaitRole(role clustermap.Role) {
 	r.awaitMap(func(m *clustermap.Map) bool { return m.Standby.Role == role })
 }
 
-func TestSettingsComeWithTheInstantWhileTheSourcesControllersAreDown(t *testing.T) {
+func TestAPromotionWhileTheSourcesControllersAreDown(t *testing.T) {
 	east, west := startRegions(t, 3, 3)
 	east.expect("+OK", "ACL", "SETUSER", "leaver", "on", ">leaked", "~*", "+@all")
 	west.MustRun("standby", "follow", east.Controllers[0].Addr)
@@ -51,10 +51,16 @@ func TestSettingsComeWithTheInstantWhileTheSourcesControllersAreDown(t *testing.
 	each(east.Controllers, (*process).Kill)
 	each(west.Controllers, (*process).Start)
 	west.awaitInstant()
-	east.KillAll()
 	west.MustRun("standby", "promote", "--accept-data-loss")
 	west.expect(":2", "INCR", "gold")
 	west.awaitReply(west.Nodes[0], "WRONGPASS", "AUTH", "leaver", "leaked")
+
+	// The old source's nodes stop without their controllers, and serve again once those have heard and been told to go on.
+	each(east.Nodes, func(node *process) { east.awaitRefusal(node, "CLUSTERDOWN", "GET", "gold") })
+	each(east.Controllers, (*process).Start)
+	west.awaitMap(func(m *clustermap.Map) bool { return len(m.Standby.Untold) == 0 })
+	east.MustRun("standby", "forget")
+	east.expect(":2", "INCR", "gold")
 }
 
 func each(processes []*process, do func(*process)) {

@@ -90,8 +90,8 @@ func (s *switchover) takeOver(ctx context.Context) (clustermap.Version, error) {
 			return 0, err
 		}
 	}
-	if trouble := s.own.SkewTrouble(); trouble != "" && !s.acceptsLoss { // clients date their request IDs by their own clocks
-		return 0, errors.New(trouble)
+	if err := checkSwitch(s.own, source); err != nil && !s.acceptsLoss {
+		return 0, err
 	}
 	s.mayHaveStopped = true
 	yield := &failover.Succession{Source: own.Peer, Successor: s.own.Cluster, Seeds: s.own.Controllers, Basis: source.Standby.Changed}
@@ -104,6 +104,17 @@ func (s *switchover) takeOver(ctx context.Context) (clustermap.Version, error) {
 	}
 	s.progress("the source has become the standby")
 	return source.Standby.Changed, nil
+}
+
+// checkSwitch says why a switch would do harm. It would still do less than a promotion without the source.
+func checkSwitch(own, source *admin.Cluster) error {
+	if source.Level < own.Level {
+		return errors.New("the source has a lower feature level, so it could not follow afterwards; finish its upgrade first")
+	}
+	if trouble := own.SkewTrouble(); trouble != "" { // clients date their request IDs by their own clocks
+		return errors.New(trouble)
+	}
+	return nil
 }
 
 // handOver has a source that yields follow the standby, from its last cut on. A failover there makes that a later one.
