@@ -32,6 +32,26 @@ With three nodes, 64 partitions and one subscriber at a gateway, on a busy machi
 
 Each was heard once. The last row may be the limit of its subscriber, which was in Python.
 
+## Cursors of a lost history
+
+A reader's cursor can be dated after the gap that ended its history, since a replaced source goes on serving until it hears.
+
+| option | outcome |
+| --- | --- |
+| Put the generation above the time in an ID | Every read would be right with no more code. But an ID would no longer be a time, which readers use for ranges and lags |
+| Refuse a cursor that names no record | The manual's reader would crash, and so would one that asks between a restore and its gap |
+| **Put the generation above the count, and send a cursor that matches no record back to a gap** | Chosen. The count leaps by 10¹⁴, so its last digits still rise by one, and it fits in a JavaScript number up to generation 90 |
+
+A reader that has caught up costs one comparison, and any other one more descent of the tree, and only in a stream that has been reset.
+
+## Giving way
+
+| what runs short | options | chosen |
+| --- | --- | --- |
+| A call's memory | Charge the records to the call, which would make a feed refuse writes; or give them an allowance of their own | An allowance as large as the call's. Past it, only the feeds that lose a record get a gap, and only the channels that lose an event are closed |
+| A disk | Let deliveries use the space that is kept for deleting, which moves the outboxes of healthy nodes onto the full one; or give records up | Give them up, the largest holding first, but only if that makes room. A disk that another program has filled costs no timer |
+| The marks of 1,024 streams | Keep them outside the partition's state, which is a new format; or have fewer | A gap goes only to the shards that have the partition's keys. With 4,096 partitions that is a sixteenth of the marks |
+
 ## Cost
 
 `scripts/feed.sh`, and `FEED=0` in turn: five nodes of three cores on a quiet machine, a board of a million, and no reader.

@@ -44,16 +44,22 @@ func TestFeedsGiveWayOnlyWhereThatMakesRoom(t *testing.T) {
 	}{
 		{"the disk has room", 64 * mib, nil},
 		{"the largest outbox makes enough", 60 * mib, []string{"1 30"}},
-		{"a stream gives only what is missing", 24 * mib, []string{"1 30", "2 10"}},
-		{"some is always kept", -10 * mib, []string{"1 30", "2 18"}},
+		{"a stream gives only what is missing", 29 * mib, []string{"1 30", "2 5"}},
+		{"a stream gives one entry's worth at a time", -10 * mib, []string{"1 30", "2 8", "3 2"}},
 		{"something else has filled the disk", -200 * mib, nil},
 	} {
 		var got []string
-		for _, h := range surplusOf([]feedHolding{{3, "", 2 * mib, c.room}, {1, "", 30 * mib, c.room}, {2, "stream", 20 * mib, c.room}}, 3) {
+		for _, h := range surplusOf([]feedHolding{{3, "", 2 * mib, c.room}, {1, "", 30 * mib, c.room}, {2, "stream", 20 * mib, c.room}}, 3, 0) {
 			got = append(got, fmt.Sprint(h.partition, h.bytes/mib))
 		}
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s, but %q go, want %q", c.why, got, c.want)
 		}
+	}
+	if got := surplusOf([]feedHolding{{1, "", keptFeedBytes, 0}}, 3, 0); got != nil {
+		t.Errorf("%v goes, though it is too little to matter", got)
+	}
+	if got := surplusOf([]feedHolding{{1, "", 30 * mib, 60 * mib}}, 3, 4*mib); got != nil {
+		t.Errorf("%v goes, though enough is being freed", got)
 	}
 }

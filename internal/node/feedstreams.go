@@ -22,13 +22,14 @@ const choreInterval = 200 * time.Millisecond
 
 // tendStreams makes the streams of new feeds, before they have any change, and deletes those of deleted feeds.
 func (n *Node) tendStreams(ctx context.Context) {
+	var freed freeing
 	n.every(ctx, choreInterval, func() {
 		if n.Map().Events.Revision == 0 {
 			return
 		}
 		var chores []*call.Request
 		n.OnCore(func() {
-			chores = n.makeRoom()
+			chores = n.makeRoom(&freed)
 			for id, payloads := range n.streamChores() {
 				for _, payload := range payloads {
 					chores = append(chores, &call.Request{Partition: id, Write: true, Payload: payload})
@@ -86,6 +87,8 @@ const (
 	feedsGiveWayAt = 64 << 20
 	// keptFeedBytes are too few to be the cause of a shortage, so a node's primaries never give those up.
 	keptFeedBytes = 4 << 20
+	// freeingTime is how long what has been given up counts as room, since compactions have yet to free it.
+	freeingTime = 5 * time.Second
 )
 
 // A feedHolding is the unsent part of an outbox, or a stream.
@@ -97,9 +100,19 @@ type feedHolding struct {
 	room int64
 }
 
+// freeing is what a node's primaries have given up since some time.
+type freeing struct {
+	bytes int64
+	since time.Time
+}
+
 // makeRoom sheds outboxes, and returns the requests that trim streams (F7). It runs on the core.
-func (n *Node) makeRoom() (trims []*call.Request) {
-	for _, h := range surplusOf(n.feedHoldings(), n.Map().Copies()) {
+func (n *Node) makeRoom(freed *freeing) (trims []*call.Request) {
+	if time.Since(freed.since) > freeingTime {
+		*freed = freeing{since: time.Now()}
+	}
+	for _, h := range surplusOf(n.feedHoldings(), n.Map().Copies(), freed.bytes) {
+		freed.bytes += h.bytes
 		if h.stream == "" {
 			n.host.Propose(h.partition, call.DeliveryPayload(feed.ShedAll))
 		} else {
@@ -136,24 +149,24 @@ func (n *Node) feedHoldings() (all []feedHolding) {
 	return all
 }
 
-// surplusOf chooses what to give up, the largest first. A disk has about copies times what its node's primaries hold.
+// surplusOf chooses what to give up, the largest first, beyond what is being freed. A disk has about copies times what its node's primaries hold.
 // Nothing is given up while the disk has more room than that, or if it would still be full without it.
-func surplusOf(all []feedHolding, copies int) (surplus []feedHolding) {
-	var total, freed int64
+func surplusOf(all []feedHolding, copies int, freed int64) (surplus []feedHolding) {
+	var total int64
 	for _, h := range all {
 		total += h.bytes
 	}
 	onDisk := total * int64(copies)
 	slices.SortFunc(all, func(a, b feedHolding) int { return cmp.Compare(b.bytes, a.bytes) })
 	for _, h := range all {
-		wanted := min(min(onDisk, feedsGiveWayAt)-h.room, total-keptFeedBytes) - freed
+		wanted := min(min(onDisk, feedsGiveWayAt)-h.room-freed, total-keptFeedBytes)
 		if wanted <= 0 || h.bytes == 0 || h.room+onDisk <= 0 {
 			continue
 		}
 		if h.stream != "" { // an outbox goes whole
-			h.bytes = min(h.bytes, wanted)
+			h.bytes = min(h.bytes, wanted, feed.MostTrimmed)
 		}
-		surplus, freed = append(surplus, h), freed+h.bytes
+		surplus, freed, total = append(surplus, h), freed+h.bytes, total-h.bytes
 	}
 	return surplus
 }

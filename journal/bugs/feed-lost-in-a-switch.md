@@ -13,4 +13,6 @@
 
 A switch still shows gaps, since a partition can't tell it from a disaster. With the fix, two switches told each of 6,000 timers once. A promotion after a kill told all 6,000, and 597 of them again behind its gap, as the data had gone back.
 
+This kept only one earlier era, which [lost timers in two switches](two-switches-lose-timers.md).
+
 **Test.** `TestPromotionNeitherLosesNorRepeatsWhatAnOutboxHolds`.

@@ -4,6 +4,6 @@
 
 **Cause.** A command across slots carries values through scratch keys, with ordinary commands. Nothing in their names set them apart.
 
-**Fix.** Their names start with `tallow-scratch:`, which is never told, like the drafts of an import. A gateway or Go client of 0.4.0 still uses the old names, so upgrade those before you follow `*`.
+**Fix.** Their names start with `tallow-scratch:`, which is never told, like the drafts of an import. A gateway or Go client of 0.4.0 still uses the old names, which [level 7 hides too](old-scratch-keys-in-feeds.md).
 
 **Tests.** The last scene of `TestGenericEventsAreValkeys`, and `TestToolsPassOverTheStreamsOfFeeds`.

@@ -246,3 +246,24 @@ func TestBackupHasTheKeysThatAwaitReaping(t *testing.T) {
 		t.Fatalf("the backup is %q", file.Bytes())
 	}
 }
+
+func TestCursorOfATwinGenerationMeetsAGap(t *testing.T) {
+	t.Parallel()
+	one, other := fedNode(t), fedNode(t)
+	one.now += 5
+	for _, n := range []*node{one, other} {
+		n.deliverTo(n)
+		n.promote()
+		n.now += 10
+		n.do("INCR k")
+		n.deliverTo(n)
+	}
+	cursor := one.do("XREVRANGE " + feedStream + " + - COUNT 1").Elements[0].Elements[0].Text()
+	if met := other.streamed("(" + cursor); len(met) != 2 || !strings.Contains(met[0], "gap") {
+		t.Errorf("the cursor %s of another history meets %q", cursor, met)
+	}
+	justBefore := fmt.Sprint(other.now, "-100000000000001")
+	if met := other.streamed("(" + justBefore); len(met) != 1 {
+		t.Errorf("the ID just before the last record's meets %q", met)
+	}
+}

@@ -97,8 +97,7 @@ func (w *feedWriter) add(time int64, record []byte) {
 
 // trimRecords leaves a gap in place of the oldest (F5). A restored stream that is far too long shrinks in steps, which no limit refuses.
 func trimRecords(s *stream.Stream, bytes int64) {
-	const mostTrimmed = 8 << 20
-	excess, count := min(bytes, mostTrimmed), 0
+	excess, count := min(bytes, feed.MostTrimmed), 0
 	if excess <= 0 {
 		return
 	}
@@ -125,11 +124,12 @@ func resumeAfter(s *stream.Stream, name []byte, cursor stream.ID) stream.ID {
 	if s == nil || !feed.IsStream(name) || feed.HistoryOf(s.Top().Seq) == 0 || !feed.IsCount(cursor.Seq) {
 		return cursor
 	}
-	reached := lastThrough(s, cursor).Seq
-	if reached == cursor.Seq || feed.HistoryOf(reached) == 0 { // or else a gap is still ahead
+	reached := lastThrough(s, cursor)
+	isOwn := reached == cursor || cursor.Before(s.Top()) && lastThrough(s, cursor.Next()) == cursor.Next() // as to read from a record on
+	if isOwn || feed.HistoryOf(reached.Seq) == 0 {                                                         // then a gap is still ahead
 		return cursor
 	}
-	history := min(feed.HistoryOf(cursor.Seq)+1, feed.HistoryOf(reached))
+	history := min(feed.HistoryOf(cursor.Seq)+1, feed.HistoryOf(reached.Seq))
 	first := stream.ID{Seq: feed.InHistory(0, history)}
 	first.Time = uint64(sort.Search(int(s.Top().Time), func(time int) bool {
 		return lastThrough(s, stream.ID{Time: uint64(time), Seq: math.MaxUint64}).Seq >= first.Seq

@@ -82,6 +82,9 @@ func (b *Batch) All() iter.Seq2[Source, Change] {
 	}
 }
 
+// MostTrimmed is about the most bytes that one entry removes from a stream.
+const MostTrimmed = 8 << 20
+
 // ShedAll is the offset of a delivery that empties an outbox and leaves a gap (F7). It needs clustermap.Level7.
 const ShedAll = math.MaxUint64
 

@@ -20,8 +20,9 @@ import (
 
 const stuckTimers, timerShards = 100, 8
 
-func startWithFaults(t *testing.T, nodes int) *region {
-	r := startRig(t, testcluster.Options{Binary: faultyBinary(t), Nodes: nodes, Partitions: 64, Env: []string{"TALLOW_MEMORY=512MiB", "TALLOW_CLUSTER_SECRET=" + regionSecret}})
+func startWithFaults(t *testing.T, nodes int, env ...string) *region {
+	env = append(env, "TALLOW_MEMORY=512MiB", "TALLOW_CLUSTER_SECRET="+regionSecret)
+	r := startRig(t, testcluster.Options{Binary: faultyBinary(t), Nodes: nodes, Partitions: 64, Env: env})
 	r.client = r.newClient()
 	return &region{rig: r}
 }
@@ -104,4 +105,23 @@ func TestFormerSourceGivesUpWhatItCouldNotDeliver(t *testing.T) {
 	east.awaitStatus("silent about the feeds", func(s *admin.Status) bool {
 		return !strings.Contains(strings.Join(slices.Concat(s.Problems, s.Notices), " "), "the feeds")
 	})
+}
+
+func TestFeedGivesWayOnAShortDisk(t *testing.T) {
+	t.Parallel()
+	const saves = 200
+	r, stream := startWithFaults(t, 3, "TALLOW_DISK_RESERVE=16MiB"), feed.StreamKey("saves", 0)
+	r.MustRun("feed", "create", "saves", "--match", "save")
+	for range saves {
+		r.expect("+OK", "SET", "save", strings.Repeat("x", 200_000))
+	}
+	awaitReply := func(what, text string, command ...any) {
+		r.await(what, func() bool {
+			reply, _ := r.client.Do(t.Context(), command...)
+			return strings.Contains(string(reply), text)
+		})
+	}
+	awaitReply("the stream has every save", fmt.Sprint(":", saves), "XLEN", stream)
+	r.inject(r.Nodes[0], inject.Faults{DiskCramped: true})
+	awaitReply("the stream has been trimmed", "trimmed", "XRANGE", stream, "-", "+", "COUNT", 1)
 }

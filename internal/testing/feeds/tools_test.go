@@ -1,12 +1,17 @@
 package feeds
 
 import (
+	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
+	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -60,4 +65,20 @@ func TestPartsOfACommandShowTheClientsRequestID(t *testing.T) {
 	if slices.Sort(ids); !slices.Equal(ids, []string{"keep-600-receipt", "keep-600-receipt", long, long}) {
 		t.Fatalf("the records have the IDs %q", ids)
 	}
+}
+
+func TestOpenBugReferredPopShowsADerivedRequestID(t *testing.T) {
+	r := start(t, testcluster.Options{})
+	r.do("RPUSH b job" + strings.Repeat(".", 5<<20)) // which is too long for a block across slots
+	r.MustRun("feed", "create", "all", "--match", "*")
+	id := client.NewRequestID(time.Now(), "receipt")
+	r.do("ONCE " + id + " BLPOP a b 0")
+	symptom := errors.New("the pop has left no record")
+	r.follow(patiently(t), "tallow-feed:{all.0}", "0", func(record record) bool {
+		if symptom = nil; record.id != id {
+			symptom = fmt.Errorf("the pop's record has the ID %s", record.id)
+		}
+		return false
+	})
+	knownbug.Expect(t, "feed-shows-a-derived-id", symptom)
 }
