@@ -52,6 +52,8 @@ A reader that has caught up costs one comparison, and any other one more descent
 | A disk | Let deliveries use the space that is kept for deleting, which moves the outboxes of healthy nodes onto the full one; or give records up | Give them up, the largest holding first, but only if that makes room. A disk that another program has filled costs no timer |
 | The marks of 1,024 streams | Keep them outside the partition's state, which is a new format; or have fewer | A gap goes only to the shards that have the partition's keys. With 4,096 partitions that is a sixteenth of the marks |
 
+Freed space shows only after a compaction. A first version went on giving up records until then, and kept 527 of 21,000 timers that had filled three disks of 450 MiB. Counting what is being freed as room kept 6,664. But done for streams too, it had 23% of a flood of overwrites refused, and not 1%. So only outboxes wait for it.
+
 ## Cost
 
 `scripts/feed.sh`, and `FEED=0` in turn: five nodes of three cores on a quiet machine, a board of a million, and no reader.

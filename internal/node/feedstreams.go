@@ -149,24 +149,29 @@ func (n *Node) feedHoldings() (all []feedHolding) {
 	return all
 }
 
-// surplusOf chooses what to give up, the largest first, beyond what is being freed. A disk has about copies times what its node's primaries hold.
+// surplusOf chooses what to give up, the largest first. A disk has about copies times what its node's primaries hold.
 // Nothing is given up while the disk has more room than that, or if it would still be full without it.
-func surplusOf(all []feedHolding, copies int, freed int64) (surplus []feedHolding) {
-	var total int64
+// A stream's oldest records have most likely been read, so they go at once. An outbox waits for what is being freed.
+func surplusOf(all []feedHolding, copies int, beingFreed int64) (surplus []feedHolding) {
+	var total, freed int64
 	for _, h := range all {
 		total += h.bytes
 	}
 	onDisk := total * int64(copies)
 	slices.SortFunc(all, func(a, b feedHolding) int { return cmp.Compare(b.bytes, a.bytes) })
 	for _, h := range all {
-		wanted := min(min(onDisk, feedsGiveWayAt)-h.room-freed, total-keptFeedBytes)
+		missing := min(onDisk, feedsGiveWayAt) - h.room - freed
+		if h.stream == "" {
+			missing -= beingFreed
+		}
+		wanted := min(missing, total-freed-keptFeedBytes)
 		if wanted <= 0 || h.bytes == 0 || h.room+onDisk <= 0 {
 			continue
 		}
 		if h.stream != "" { // an outbox goes whole
 			h.bytes = min(h.bytes, wanted, feed.MostTrimmed)
 		}
-		surplus, freed, total = append(surplus, h), freed+h.bytes, total-h.bytes
+		surplus, freed = append(surplus, h), freed+h.bytes
 	}
 	return surplus
 }
