@@ -15,3 +15,12 @@ A script already carries its user's permissions, which begin with the name. A no
 Every record of level 7 has an owner, if only "anybody". That byte is what tells it from an old record.
 
 **Wrong guess.** Letting unrestricted users see every reply looked harmless. But they would then believe a forged one.
+
+**Cost.** Requests a second from a restricted user through a gateway, in three alternating runs on a busy machine. The new build also had other fixes, and the runs differ by more than the builds do.
+
+| request | release 0.5.0 | with owners |
+| --- | --- | --- |
+| `ONCE ZINCRBY` | 222,000, 134,000, 106,000 | 176,000, 156,000, 130,000 |
+| `INCR` under a kept ID | 48,000, 37,000, 31,000 | 38,000, 29,000, 38,000 |
+| `ONCE EVAL` | 94,000, 79,000, 56,000 | 64,000, 45,000, 62,000 |
+| A match under `ONCE` | 2,700, 7,100, 9,000 | 6,500, 7,500, 7,800 |
