@@ -24,8 +24,8 @@
 //   - salvage/: A store being made from a damaged one.
 //   - damaged/: Logs and stores that were set aside. The node deletes their files if it needs the room.
 //
-// A damaged map, time, peers or starts is ignored. A folder of format 1 becomes format 2 once its node is admitted, and format 3
-// at level 5 (folder.go). Format 3 only keeps older releases out.
+// A damaged map, time, peers or starts is ignored. A folder of format 1 becomes format 2 once its node is admitted, format 3
+// at level 5, and format 4 at level 7. The last two only keep older releases out.
 //
 // # The last process
 //

@@ -51,8 +51,10 @@ const (
 	damagedDir    = "damaged"
 )
 
-// Format 3 differs from format 2 only in that releases without feature level 5 refuse it, before they change anything.
-const plainFormat, folderFormat = 2, 3
+// Later formats differ from plainFormat only in that releases without their feature level refuse them, before they change anything.
+const plainFormat = 2
+
+var folderFormat = clustermap.NewestLevel.Formats().Folder
 
 type folder struct {
 	dir  string
@@ -165,10 +167,7 @@ func (f *folder) recordCrashes() error {
 
 // join binds the folder to a cluster, unless that is zero, and raises its format to that of the level. Until then an older release can still open it.
 func (f *folder) join(cluster clustermap.ClusterID, level clustermap.Level) error {
-	cluster, format := cmp.Or(cluster, f.Cluster), max(f.Format, plainFormat)
-	if level >= clustermap.Level5 {
-		format = folderFormat
-	}
+	cluster, format := cmp.Or(cluster, f.Cluster), max(f.Format, level.Formats().Folder)
 	if f.Cluster == cluster && f.Format == format {
 		return nil
 	}

@@ -44,7 +44,7 @@ func TestForeignFoldersAreRefusedUntouched(t *testing.T) {
 	cluster := testcluster.New(t, testcluster.Options{})
 	for _, c := range []struct{ file, content, want string }{
 		{"notes.txt", "mine", `holds "notes.txt"`},
-		{"node.json", `{"format": 4, "name": "n1"}`, "from a newer Tallow"},
+		{"node.json", `{"format": 5, "name": "n1"}`, "from a newer Tallow"},
 		{"node.json", `{"format": 1, "name": "n7", "cluster": "5", "disk": "1"}`, `belongs to node "n7"`},
 		{"node.json", `[]`, "was not written by a Tallow node"},
 	} {

@@ -20,12 +20,13 @@ import (
 //
 // Readers skip fields that they don't know, so adding one needs no new format.
 // Format 2 only keeps out release 0.1, which knows nothing of feature levels.
-// Format 3 only keeps releases without level 5 out of a folder, whose term has it.
+// Later formats only keep releases without their level out of a folder, whose term has it.
 const (
 	format       = 2
 	oldestFormat = 1
-	level5Format = 3
 )
+
+var newestFormat = byte(clustermap.NewestLevel.Formats().Folder)
 
 // The protocols spoken on a controller's one port.
 const (
@@ -48,8 +49,8 @@ func decode[T any](data []byte) (*T, error) {
 	if len(data) == 0 {
 		return nil, errors.New("controller data is empty")
 	}
-	if data[0] < oldestFormat || data[0] > level5Format {
-		return nil, fmt.Errorf("controller data has format %d, and this version reads up to %d", data[0], level5Format)
+	if data[0] < oldestFormat || data[0] > newestFormat {
+		return nil, fmt.Errorf("controller data has format %d, and this version reads up to %d", data[0], newestFormat)
 	}
 	value := new(T)
 	if err := cbor.Unmarshal(data[1:], value); err != nil {

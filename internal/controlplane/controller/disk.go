@@ -22,7 +22,6 @@ import (
 	"go.etcd.io/bbolt"
 
 	"lanternfall.example/tallow/internal/base/folders"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // A controller's folder holds one bbolt file, with two buckets:
@@ -60,7 +59,7 @@ type boltDisk struct {
 	db   *bbolt.DB // nil after a fault
 	path string
 	lock io.Closer
-	// termFormat is level5Format once the file has had that level.
+	// termFormat is that of the highest level that the file has had.
 	termFormat byte
 }
 
@@ -260,9 +259,7 @@ func (d *boltDisk) write(w Write) error {
 			return err
 		}
 	}
-	if d.termFormat != level5Format && w.level() >= clustermap.Level5 {
-		d.termFormat = level5Format
-	}
+	d.termFormat = max(d.termFormat, byte(w.level().Formats().Folder))
 	term := encode(w.Term)
 	term[0] = d.termFormat
 	return d.db.Update(func(tx *bbolt.Tx) error {

@@ -34,7 +34,7 @@
 //
 // Every value that a controller stores or sends is one byte of format, now 2, and one CBOR item. A reader skips keys that it
 // doesn't know, and takes a missing one as zero. So a field that an older release can safely ignore needs no new format. From
-// level 5 the stored term has format 3, which keeps older releases out of the folder.
+// level 5 the stored term has format 3, and from level 7 format 4, which keep older releases out of the folder.
 //
 // The folder holds a lock and a bbolt file, controller.db. Each save is one synced transaction. bbolt doesn't check its values,
 // so each is followed by its CRC-32.

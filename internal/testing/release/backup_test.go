@@ -1,8 +1,10 @@
 package release
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lanternfall.example/tallow/internal/exec/transfer"
@@ -41,4 +43,25 @@ func saveDuringAnUpgrade(t *testing.T, from release) {
 		cluster.MustRun("restore", source) // with the controllers' program, which is the old one
 		sample.Check(t, c, keys)
 	}
+}
+
+func TestArchiveTakesItsFormatAsTheLevelRises(t *testing.T) {
+	t.Parallel()
+	old, current := lastRelease.program(t), testcluster.Binary(t)
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1, Binary: old})
+	archive, archiver := filepath.Join(t.TempDir(), "archive"), cluster.NewProcess("archiver")
+	archiver.Binary, archiver.Args = current, []string{"archive", archive, "--controllers", cluster.ControllerList()}
+	archiver.Launch()
+	checkWithOld := func() (string, error) {
+		said, err := exec.CommandContext(t.Context(), old, "restore", "--check", archive).CombinedOutput()
+		return string(said), err
+	}
+	testcluster.Eventually(t, func() error { _, err := checkWithOld(); return err })
+	restartAs(cluster, current, members(cluster)...)
+	testcluster.Eventually(t, func() error {
+		if said, _ := checkWithOld(); !strings.Contains(said, "has format 3, from a newer Tallow") {
+			return fmt.Errorf("the last release said %q", said)
+		}
+		return nil
+	})
 }

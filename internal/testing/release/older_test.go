@@ -35,14 +35,14 @@ func TestOlderReleasesAreRefusedAndChangeNothing(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		testcluster.Eventually(t, func() error { return expectOlderLinkRefused(t.Context(), node) })
 	}
-	programs, backup := []string{release02.program(t), release03.program(t)}, filepath.Join(t.TempDir(), "backup")
+	programs, backup := []string{release02.program(t), release03.program(t), release04.program(t), lastRelease.program(t)}, filepath.Join(t.TempDir(), "backup")
 	cluster.MustRun("backup", backup)
 	cluster.MustRun("archive", backup+"-archive", "--once")
-	expectRefusal(t, "from a newer Tallow", programs[1], nil, "restore", "--check", backup+"-archive")
+	for _, old := range programs[1:] { // release 0.2 has no archives
+		expectRefusal(t, "from a newer Tallow", old, nil, "restore", "--check", backup+"-archive")
+	}
 	for _, old := range programs {
 		expectRefusal(t, "from a newer Tallow", old, nil, "restore", "--check", backup)
-	}
-	for _, old := range append(programs, release04.program(t), lastRelease.program(t)) {
 		for _, arguments := range [][]string{
 			{"status"}, {"init", "--nodes", "3"}, {"drain", "n1"}, {"rebalance"}, {"recover", "--accept-data-loss"}, {"backup", backup + "2"}, {"restore", "--abandon"},
 		} {
@@ -55,7 +55,7 @@ func TestOlderReleasesAreRefusedAndChangeNothing(t *testing.T) {
 		p.Kill()
 		before := fingerprint(t, p.Dir)
 		for _, old := range programs {
-			expectRefusal(t, "has format 3", old, p.Env, p.Args...)
+			expectRefusal(t, "has format 4", old, p.Env, p.Args...)
 		}
 		if !maps.Equal(before, fingerprint(t, p.Dir)) {
 			t.Errorf("the folder of %s was changed", p.Name)

@@ -51,7 +51,7 @@ func editController(edit func(*bbolt.Tx) error) change {
 }
 
 func newerController(tx *bbolt.Tx) error {
-	value := []byte{4, 0}
+	value := []byte{5, 0}
 	return tx.Bucket([]byte("head")).Put([]byte("term"), binary.BigEndian.AppendUint32(value, crc32.ChecksumIEEE(value)))
 }
 
@@ -80,17 +80,17 @@ func TestNewerOrForeignIsRefusedUntouched(t *testing.T) {
 		// words must be in the refusal, as must the folder's path.
 		words string
 	}{
-		{"newer node folder", "n1", replaceIn("node.json", `"format": 1`, `"format": 4`), "format 4, from a newer Tallow"},
+		{"newer node folder", "n1", replaceIn("node.json", `"format": 1`, `"format": 5`), "format 5, from a newer Tallow"},
 		{"foreign node folder", "n1", fillWith(".", "dump.rdb"), `"dump.rdb"`},
 		{"another node's folder", "n1", replaceIn("node.json", `"n1"`, `"n9"`), `belongs to node "n9"`},
 		{"newer log", "n1", newerLog, `"v2-`},
 		{"foreign log", "n1", fillWith("log", "000001.log"), `"000001.log"`},
 		{"newer store", "n1", replaceIn("store/FORMAT", "store 1", "store 3"), "tallow store 3"},
 		{"foreign store", "n1", fillWith("store", "CURRENT"), "no FORMAT"},
-		{"newer controller", "c1", editController(newerController), "format 4"},
+		{"newer controller", "c1", editController(newerController), "format 5"},
 		{"foreign controller folder", "c1", fillWith(".", "node.json"), `"node.json"`},
 		{"another program's database", "c1", editController(foreignDatabase), `"accounts"`},
-		{"newer backup", backupDir, replaceIn("manifest.json", `"format": 1`, `"format": 4`), "format 4, from a newer Tallow"},
+		{"newer backup", backupDir, replaceIn("manifest.json", `"format": 1`, `"format": 5`), "format 5, from a newer Tallow"},
 		{"foreign backup", backupDir, fillWith(".", "dump.rdb"), "not a backup"},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -25,8 +25,6 @@ const (
 	basesDir    = "bases"
 	segmentsDir = "segments"
 	archiveKind = "tallow archive"
-	// Format 1 is that of release 0.3, which would take later snapshots for damaged.
-	archiveFormat = 2
 )
 
 // A label is the content of labelFile.
@@ -68,8 +66,8 @@ func (o Options) openArchive(ctx context.Context) (*archive, error) {
 	}
 	a := &archive{Options: o}
 	switch err := json.Unmarshal(text, &a.label); {
-	case a.Kind == archiveKind && a.Format > archiveFormat:
-		return nil, fmt.Errorf("archive %q has format %d, from a newer Tallow; this one reads format %d", o.Dir, a.Format, archiveFormat)
+	case a.Kind == archiveKind && a.Format > newestFormats.Archive:
+		return nil, fmt.Errorf("archive %q has format %d, from a newer Tallow; this one reads format %d", o.Dir, a.Format, newestFormats.Archive)
 	case err != nil:
 		return nil, a.damaged(labelFile, err)
 	case a.Checksum != a.checksum():

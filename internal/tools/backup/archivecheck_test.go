@@ -16,7 +16,7 @@ import (
 func archiveOfRenewals(t *testing.T) (a *archiver, bases map[segmentNumber]string) {
 	t.Helper()
 	dir, content := folder(t.TempDir()), []byte("content")
-	a = &archiver{archive: &archive{Options{location: dir, Parallel: 1}, label{Kind: archiveKind, Format: archiveFormat, Partitions: 1, First: 1}}, oldest: 1}
+	a = &archiver{archive: &archive{Options{location: dir, Parallel: 1}, label{Kind: archiveKind, Format: newestFormats.Archive, Partitions: 1, First: 1}}, oldest: 1}
 	a.stored, bases = make([]chain, 1), map[segmentNumber]string{}
 	sum, err := sha256.Sum256(content), dir.create(t.Context(), labelFile, a.encode())
 	for number := segmentNumber(1); number <= 6; number++ {

@@ -69,6 +69,10 @@ type archiver struct {
 	// resumedAfter is the last segment of earlier runs.
 	resumedAfter segmentNumber
 
+	// labelMutex is held while the label is rewritten. raisedFormat is the one that this run has given it, or 0.
+	labelMutex   sync.Mutex
+	raisedFormat int
+
 	// The rest says what is durable.
 	mutex  sync.Mutex
 	last   *header
@@ -143,7 +147,7 @@ func (c *cluster) openOrCreateArchive(ctx context.Context) (*archive, error) {
 	m := c.Map()
 	stranger, err := c.location.stranger(ctx)
 	if err == nil && stranger == "" {
-		made := label{Kind: archiveKind, Format: archiveFormat, ID: rand.Uint64(), Cluster: m.Cluster, Partitions: len(m.Partitions), First: 1}
+		made := label{Kind: archiveKind, Format: m.Level.Formats().Archive, ID: rand.Uint64(), Cluster: m.Cluster, Partitions: len(m.Partitions), First: 1}
 		err = c.location.create(ctx, labelFile, made.encode())
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
@@ -318,6 +322,9 @@ func (a *archiver) writeSegment(ctx context.Context, taken takenCut) error {
 		h.noteCut(taken.label)
 	} else if len(h.Rows) == 0 {
 		return nil
+	}
+	if err := a.raiseFormat(ctx); err != nil {
+		return err
 	}
 	if err := a.createSegment(ctx, &h, entries); err != nil {
 		return err

@@ -25,7 +25,7 @@
 //
 // The manifest has these fields:
 //
-//   - kind, format: "tallow backup", and 1 to 3.
+//   - kind, format: "tallow backup", and 1 to 4.
 //   - cluster: The ID of the cluster that was copied.
 //   - started, finished, instant: By the clock of the command's machine. Without "instant", the partitions are of different
 //     instants.

@@ -229,7 +229,7 @@ func TestDamagedBackupIsRefusedByName(t *testing.T) {
 		{manifest, "is a partial backup", nil},
 		{manifest, manifest + `" is damaged`, func(data []byte) []byte { return data[:len(data)/2] }},
 		{manifest, manifest + `" is damaged`, replace(`"generation": 0`, `"generation": 4`)},
-		{manifest, "format 4, from a newer Tallow", replace(`"format": 3`, `"format": 4`)},
+		{manifest, "format 5, from a newer Tallow", replace(`"format": 4`, `"format": 5`)},
 		{manifest, "is not a Tallow backup's manifest", func([]byte) []byte { return []byte(`{"name": "an app"}`) }},
 	} {
 		dir := t.TempDir()

@@ -22,8 +22,6 @@ const (
 	scratchDir   = "scratch"
 	manifestFile = "manifest.json"
 	manifestKind = "tallow backup"
-	// Formats 1 and 2 are those of releases before 0.4, which would take later snapshots for damaged.
-	folderFormat = 3
 )
 
 // Manifest describes a whole backup.
@@ -104,8 +102,8 @@ func (o Options) openBackup(ctx context.Context) (*Manifest, error) {
 	dir, path := o.Dir, o.location.path(manifestFile)
 	m := new(Manifest)
 	switch err := json.Unmarshal(text, m); {
-	case m.Kind == manifestKind && m.Format > folderFormat:
-		return nil, fmt.Errorf("backup %q has format %d, from a newer Tallow; this one reads format %d", dir, m.Format, folderFormat)
+	case m.Kind == manifestKind && m.Format > newestFormats.Backup:
+		return nil, fmt.Errorf("backup %q has format %d, from a newer Tallow; this one reads format %d", dir, m.Format, newestFormats.Backup)
 	case err != nil:
 		return nil, fmt.Errorf("%q is damaged, or is not a Tallow backup's manifest: %w", path, err)
 	case m.Kind != manifestKind:

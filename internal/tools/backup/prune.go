@@ -41,18 +41,16 @@ func (a *archiver) pruneOnce(ctx context.Context) error {
 	if current.ID != a.ID || current.First > max(newest, 1) { // this run has slept for so long that no segment was left to fence it
 		return errTakenOver
 	}
-	if current.Format < archiveFormat { // here, since only pruning writes the label
-		current.Format = archiveFormat
-		if err := current.moveStart(ctx, current.First); err != nil {
-			a.Progress(fmt.Sprintf("WARNING cannot raise the archive's format: %v", err))
-		}
-	}
 	kept, err := current.cutAt(ctx, newest, a.clock.now()-a.keep.Milliseconds())
 	if kept == nil {
 		return err
 	}
 	if kept.Checkpoint > current.First {
-		if err := current.moveStart(ctx, kept.Checkpoint); err != nil {
+		a.labelMutex.Lock()
+		current.Format = max(current.Format, a.raisedFormat)
+		err := current.moveStart(ctx, kept.Checkpoint)
+		a.labelMutex.Unlock()
+		if err != nil {
 			return err
 		}
 	}

@@ -67,7 +67,7 @@ func (c *cluster) takeShare(ctx context.Context, b *board) error {
 	// The share's last run may have posted more before it let go of the journal.
 	if err = b.refresh(ctx); err == nil && !b.has(c.Share.Number, filesNotice) {
 		if err = alongside(ctx, b.pulse, t.writeFiles); err == nil {
-			manifest.Finished = time.Now().UTC()
+			manifest.Format, manifest.Finished = c.formats(ctx).Backup, time.Now().UTC()
 			err = b.post(ctx, filesNotice, manifest)
 		}
 	}

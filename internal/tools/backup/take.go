@@ -47,7 +47,7 @@ func Take(ctx context.Context, options Options) (*Taken, error) {
 func (c *cluster) newManifest() *Manifest {
 	m := c.Map()
 	return &Manifest{
-		Kind: manifestKind, Format: folderFormat, Cluster: m.Cluster, Started: time.Now().UTC(),
+		Kind: manifestKind, Cluster: m.Cluster, Started: time.Now().UTC(),
 		Generation: m.Generation(), NodeMemory: roomiestPartition(m), Partitions: make([]File, len(m.Partitions)),
 	}
 }
@@ -150,6 +150,7 @@ func (m *Manifest) merge(part *Manifest, share Share) error {
 	}
 	times := []time.Time{m.Started, m.Finished, part.Started, part.Finished}
 	m.Started, m.Finished = slices.MinFunc(times, time.Time.Compare), slices.MaxFunc(times, time.Time.Compare)
+	m.Format = max(m.Format, part.Format)
 	m.Generation, m.NodeMemory = max(m.Generation, part.Generation), max(m.NodeMemory, part.NodeMemory)
 	return nil
 }

@@ -61,7 +61,7 @@ func (a *archive) findCut(ctx context.Context, until time.Time) (*header, error)
 func (a *archive) manifestOf(h *header) *Manifest {
 	instant := time.UnixMilli(h.Instant).UTC()
 	return &Manifest{
-		Kind: manifestKind, Format: folderFormat, Cluster: a.Cluster, Started: instant, Finished: instant, Instant: instant,
+		Kind: manifestKind, Format: newestFormats.Backup, Cluster: a.Cluster, Started: instant, Finished: instant, Instant: instant,
 		NodeMemory: h.NodeMemory, Partitions: make([]File, a.Partitions), Checksum: a.nameOfCut(h.Number),
 	}
 }
