@@ -148,7 +148,8 @@ func (e *edge) review(ctx context.Context) {
 		}
 	}
 	e.duties = duties
-	e.node.server.NoteOutOfReach(cutOff, e.silentEdges(ctx, layout))
+	isMapStale := !e.node.heardControllersWithin(staleMap)
+	e.node.server.NoteReach(server.Reach{CutOff: cutOff, IsMapStale: isMapStale, Silent: e.silentEdges(ctx, layout, isMapStale)})
 	e.reports.Store(&reports)
 }
 
@@ -161,9 +162,9 @@ func (e *edge) probeOf(ctx context.Context, node *clustermap.Node) func() bool {
 }
 
 // silentEdges returns the open edges that the controllers would have closed, if they were heard.
-func (e *edge) silentEdges(ctx context.Context, layout *clustermap.Map) (silent []clustermap.NodeID) {
+func (e *edge) silentEdges(ctx context.Context, layout *clustermap.Map, isMapStale bool) (silent []clustermap.NodeID) {
 	earlier := e.others
-	if e.others = nil; e.node.heardControllersWithin(staleMap) {
+	if e.others = nil; !isMapStale {
 		return nil
 	}
 	e.others = map[clustermap.NodeID]*watched{}

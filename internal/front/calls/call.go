@@ -284,6 +284,16 @@ func (op *Call) AnswerInPieces(pieces Pieces) {
 // Refuse answers a call with an error.
 func (op *Call) Refuse(message string) { op.Answer(resp.AppendError(op.Reply.Body[:0], message)) }
 
+// Reword is for Refused, and replaces the refusal's words. It still holds back the same commands.
+func (op *Call) Reword(reply []byte) { op.Reply.Body, op.rendered, op.shared = reply, false, nil }
+
+// RefusalText returns the message of a call's error, in whichever form its reply is.
+func (op *Call) RefusalText() string {
+	rest, _ := op.errorMessage()
+	message, _, _ := bytes.Cut(rest, []byte("\r"))
+	return string(message)
+}
+
 // conclude passes on a call that has its reply.
 func (op *Call) conclude() {
 	ln := op.line

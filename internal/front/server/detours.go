@@ -1,14 +1,10 @@
 package server
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync"
 
-	"github.com/zeebo/xxh3"
-
 	"lanternfall.example/tallow/internal/front/conn"
-	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -16,131 +12,138 @@ import (
 	"lanternfall.example/tallow/internal/proto/topology"
 )
 
-// This file spreads the clients of a hot slot over its edges.
+// This file spreads the stock clients of a hot partition over its edges.
 //
-// A stock client asks for the slots at any node, often on a new connection, so only its host tells it from others. Where
-// clients have many hosts, each host has an edge that all nodes agree on. But a few hosts can't be spread evenly, so
-// the connections of one that has a large share of them are dealt the edges in turn. Either way a connection keeps
-// its edge until that closes, or another opens.
+// A client asks for the slots at any node, often on a new connection, and takes any difference for a move: it then leaves a
+// WATCH behind, or finds no majority among its seeds. Its host is all that its connections are sure to share. So its edge
+// is a function of the map and the host alone, and the hot slots of a partition pool their edges.
 
-// hostsForEdge is how many hosts of equal size an edge must have for chance to spread them well enough.
-const hostsForEdge = 16
+// hotPartitions are those of one map, as one node serves them.
+type hotPartitions []hotPartition
 
-// hotSlots are those of one map, as one node serves them.
-type hotSlots []hotSlot
-
-type hotSlot struct {
-	*clustermap.HotSlot
-	partition clustermap.PartitionID
-	// The slots from first to last go where it goes, unless they have edges of their own.
-	first, last clustermap.Slot
-	// relayed says that the node serves the slot as an edge.
-	relayed bool
-	// open has the edges to which it sends clients.
-	open []clustermap.NodeID
+type hotPartition struct {
+	id clustermap.PartitionID
+	// spared stays with the primary, if hasSpared.
+	spared    clustermap.Slot
+	hasSpared bool
+	// open has the edges that clients are shown, and opened is the last version of the map that added one.
+	open   []clustermap.NodeID
+	opened clustermap.Version
+	// relayed says that the node serves the partition as an edge, and redirects that it sends clients to one.
+	relayed, redirects bool
 }
 
-func (all *hotSlots) list() hotSlots {
+func (all *hotPartitions) list() hotPartitions {
 	if all == nil {
 		return nil
 	}
 	return *all
 }
 
-func (all *hotSlots) relays(partition clustermap.PartitionID) bool {
-	return slices.ContainsFunc(all.list(), func(hot hotSlot) bool { return hot.relayed && hot.partition == partition })
+func (all *hotPartitions) find(id clustermap.PartitionID) int {
+	return slices.IndexFunc(all.list(), func(hot hotPartition) bool { return hot.id == id })
 }
 
-// A dealer is what a server needs to give each connection its edges.
-type dealer struct {
-	mu sync.Mutex
-	// cutOff has the slots whose primary the node's edge does not reach.
-	cutOff []clustermap.Slot
-	// silent has the edges that do not answer this node, while the controllers can't say so.
-	silent []clustermap.NodeID
-	turns  map[clustermap.Slot]int
+func (all *hotPartitions) relays(id clustermap.PartitionID) bool {
+	i := all.find(id)
+	return i >= 0 && (*all)[i].relayed
 }
 
-// NoteOutOfReach says for which slots the node can't work as an edge at present, and which other edges it takes for dead.
-func (s *Server) NoteOutOfReach(slots []clustermap.Slot, edges []clustermap.NodeID) {
-	s.dealer.mu.Lock()
-	hasChanged := !slices.Equal(s.dealer.cutOff, slots) || !slices.Equal(s.dealer.silent, edges)
-	s.dealer.cutOff, s.dealer.silent = slots, edges
-	s.dealer.mu.Unlock()
-	if hasChanged {
+// A Reach is what a node knows of edges beyond the map.
+type Reach struct {
+	// CutOff has the slots whose primary the node does not reach as an edge.
+	CutOff []clustermap.Slot
+	// IsMapStale says that the controllers are not heard, and so close no edge. Silent then has those that do not answer.
+	IsMapStale bool
+	Silent     []clustermap.NodeID
+}
+
+type guardedReach struct {
+	sync.Mutex
+	Reach
+}
+
+// NoteReach is told of each review of the edges.
+func (s *Server) NoteReach(next Reach) {
+	s.reach.Lock()
+	isSame := slices.Equal(s.reach.CutOff, next.CutOff) && slices.Equal(s.reach.Silent, next.Silent) && s.reach.IsMapStale == next.IsMapStale
+	s.reach.Reach = next
+	s.reach.Unlock()
+	if !isSame {
 		s.followHotSlots()
 	}
 }
 
-// followHotSlots has an edge that can't serve send its clients to the primary. The other edges may be cut off with it.
 func (s *Server) followHotSlots() {
-	s.dealer.mu.Lock()
-	defer s.dealer.mu.Unlock()
-	layout, self := s.currentMap(), s.backend.Self()
+	s.reach.Lock()
+	defer s.reach.Unlock()
+	layout := s.currentMap()
 	if len(layout.Hot) == 0 {
 		s.hot.Store(nil)
 		return
 	}
-	var all hotSlots
-	for _, record := range layout.Hot {
-		hot := hotSlot{HotSlot: record, partition: layout.PartitionOf(record.Slot).ID}
-		hot.first, hot.last = topology.Neighbours(layout, record.Slot)
-		_, isEdge := record.Edge(self)
-		hot.relayed = isEdge && !layout.Node(self).Stopping && !slices.Contains(s.dealer.cutOff, record.Slot)
-		if hot.relayed || !isEdge {
-			hot.open = slices.DeleteFunc(topology.OpenEdges(layout, record, self), func(edge clustermap.NodeID) bool { return slices.Contains(s.dealer.silent, edge) })
+	var all hotPartitions
+	for _, hot := range layout.Hot {
+		if id := layout.PartitionOf(hot.Slot).ID; all.find(id) < 0 {
+			all = append(all, newHotPartition(layout, id, s.backend.Self(), s.reach.Reach))
 		}
-		all = append(all, hot)
 	}
 	s.hot.Store(&all)
 }
 
-// deal returns an edge for a connection. If it has a choice, that is not the one to avoid.
-func (s *Server) deal(hot *hotSlot, client *session.Session, avoid clustermap.NodeID) clustermap.NodeID {
-	if client.HostShare()*hostsForEdge*float64(len(hot.open)) <= 1 {
-		return topology.RankEdges(hot.open, xxh3.HashString(client.Host()))[0]
+func newHotPartition(layout *clustermap.Map, id clustermap.PartitionID, self clustermap.NodeID, reach Reach) hotPartition {
+	p := hotPartition{id: id}
+	p.spared, p.hasSpared = topology.SparedSlot(layout, id)
+	var isEdge, isCutOff bool
+	for _, hot := range layout.Hot {
+		if layout.PartitionOf(hot.Slot).ID == id {
+			_, isListed := hot.Edge(self)
+			isEdge, isCutOff = isEdge || isListed, isCutOff || slices.Contains(reach.CutOff, hot.Slot)
+			p.open, p.opened = append(p.open, topology.OpenEdges(layout, hot, self)...), max(p.opened, hot.Opened)
+		}
 	}
-	d := &s.dealer
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if _, hasBegun := d.turns[hot.Slot]; !hasBegun { // so that the nodes don't all begin with the same edge
-		d.turns[hot.Slot] = rand.N(len(hot.open))
-	}
-	if d.turns[hot.Slot]++; hot.open[d.turns[hot.Slot]%len(hot.open)] == avoid {
-		d.turns[hot.Slot]++
-	}
-	return hot.open[d.turns[hot.Slot]%len(hot.open)]
+	p.relayed = isEdge && !isCutOff && !layout.Node(self).Stopping
+	// An edge that can't serve sends its clients to the primary, since the others may be cut off with it.
+	p.open = slices.DeleteFunc(p.open, func(edge clustermap.NodeID) bool { return isCutOff || slices.Contains(reach.Silent, edge) })
+	// Without the controllers nothing closes such an edge, so the primary must keep whoever comes.
+	keepsAll := reach.IsMapStale && topology.Owner(layout, layout.Partitions[id]) == self
+	p.redirects = len(p.open) > 0 && !keepsAll && p.relayed == isEdge
+	return p
 }
 
-// A seat is a connection's edge for one slot, and the slot's Opened when it got that.
-type seat struct {
-	topology.Detour
-	opened clustermap.Version
+// A routing is what a connection keeps of the hot partitions.
+type routing struct {
+	of *hotPartitions
+	// edges has its host's edge for each, or zero.
+	edges []clustermap.NodeID
+	// passedOn has the slots for which this edge has sent it to another, each with the partition's opened.
+	passedOn map[clustermap.Slot]clustermap.Version
 }
 
-func (h *handler) seatFor(slot clustermap.Slot) *seat {
-	i := slices.IndexFunc(h.seats, func(s seat) bool { return s.Slot == slot })
-	if i < 0 {
-		i, h.seats = len(h.seats), append(h.seats, seat{Detour: topology.Detour{Slot: slot}})
+// currentRouting spares each command the choice among the edges.
+func (h *handler) currentRouting() *routing {
+	r := &h.routing
+	if all := h.server.hot.Load(); all != r.of {
+		r.of, r.edges = all, make([]clustermap.NodeID, len(all.list()))
+		for i, hot := range all.list() {
+			if len(hot.open) > 0 {
+				r.edges[i] = slices.MinFunc(hot.open, h.preference())
+			}
+		}
 	}
-	return &h.seats[i]
+	return r
 }
 
-// edgeFor returns the connection's edge. The slot must have an open one.
-func (h *handler) edgeFor(hot *hotSlot) clustermap.NodeID {
-	s := h.seatFor(hot.Slot)
-	if s.opened != hot.Opened || !slices.Contains(hot.open, s.Edge) {
-		s.Edge, s.opened = h.server.deal(hot, h.conn.Session(), 0), hot.Opened
-	}
-	return s.Edge
+func (h *handler) preference() func(a, b clustermap.NodeID) int {
+	return topology.Preference(topology.LotOf(h.conn.Session().Host()))
 }
 
 // detours returns those that the connection is to be shown.
 func (h *handler) detours() (detours []topology.Detour) {
-	all := h.server.hot.Load().list()
-	for i := range all {
-		if hot := &all[i]; len(hot.open) > 0 && !h.conn.Tagged() {
-			detours = append(detours, topology.Detour{Slot: hot.Slot, Edge: h.edgeFor(hot)})
+	r := h.currentRouting()
+	for i, hot := range r.of.list() {
+		if r.edges[i] != 0 && !h.conn.Tagged() {
+			detours = append(detours, topology.Detour{Partition: hot.id, Edge: r.edges[i]})
 		}
 	}
 	return detours
@@ -149,31 +152,30 @@ func (h *handler) detours() (detours []topology.Detour) {
 // detourFor returns the edge to which the command being dispatched must send its client, or zero.
 // A transaction stays where it has begun, since some clients would go on elsewhere without their WATCH.
 func (h *handler) detourFor(slot clustermap.Slot, relays bool) clustermap.NodeID {
-	all := h.server.hot.Load().list()
-	i := slices.IndexFunc(all, func(hot hotSlot) bool { return hot.Slot == slot && len(hot.open) > 0 })
+	if _, hasBegun := h.conn.Session().Transaction.Key(); hasBegun || h.conn.Tagged() || h.relaysAll() {
+		return 0
+	}
+	r, self := h.currentRouting(), h.server.backend.Self()
+	i := r.of.find(slot.Partition(h.server.partitionCount()))
 	if i < 0 {
-		i = slices.IndexFunc(all, func(hot hotSlot) bool { return hot.first <= slot && slot <= hot.last && len(hot.open) > 0 })
-	}
-	_, hasBegun := h.conn.Session().Transaction.Key()
-	if i < 0 || relays && all[i].Slot != slot || h.conn.Tagged() || h.relaysAll() || hasBegun {
 		return 0
 	}
-	hot, self := &all[i], h.server.backend.Self()
-	if !relays {
-		if edge := h.edgeFor(hot); edge != self { // else the map has changed since the connection's path was chosen
-			return edge
-		}
+	switch hot, edge := &(*r.of)[i], r.edges[i]; {
+	case !hot.redirects || edge == self || hot.hasSpared && slot == hot.spared:
 		return 0
-	}
-	// A client that is served here moves only to make the spread even again, and is told so once.
-	s := h.seatFor(slot)
-	mustMove := s.Edge == self && s.opened != hot.Opened
-	if s.Edge, s.opened = self, hot.Opened; mustMove {
-		if edge := h.server.deal(hot, h.conn.Session(), self); edge != self {
-			return edge
+	case !relays:
+		return edge
+	// An edge passes a client on only to one that it prefers, so two with different maps can't send it to each other. It does so
+	// once, since they may also see different addresses for it, as behind some NATs.
+	case r.passedOn[slot] == hot.opened || h.preference()(edge, self) > 0:
+		return 0
+	default:
+		if r.passedOn == nil {
+			r.passedOn = map[clustermap.Slot]clustermap.Version{}
 		}
+		r.passedOn[slot] = hot.opened
+		return edge
 	}
-	return 0
 }
 
 // sendsToEdge reports whether it has answered a call with a redirect to an edge, or with an earlier command's refusal.

@@ -57,12 +57,14 @@ func (h *handler) becomeEdge(op *conn.Call) {
 
 func (h *handler) relaysAll() bool { return h.relaying != nil && h.relaying.all }
 
-// mayRelay spares a cluster without hot slots all else in this file.
-func (h *handler) mayRelay() bool { return h.relaying != nil || h.server.hot.Load() != nil }
+// mayRelay spares a cluster without hot slots, and a client without watches, all else in this file.
+func (h *handler) mayRelay() bool {
+	return h.relaying != nil || h.server.hot.Load() != nil || h.conn.Session().Transaction.HasWatches()
+}
 
 // pathOf says whether the connection relays the commands to a key, and whether it should.
 // An edge that has been dropped sees a transaction through, for the reason that detourFor gives.
-func (h *handler) pathOf(key []byte) (partition clustermap.PartitionID, relays, should bool) {
+func (h *handler) pathOf(key []byte, isWatched bool) (partition clustermap.PartitionID, relays, should bool) {
 	r := h.relaying
 	if all := h.relaysAll(); all || h.conn.Tagged() {
 		return 0, all, all
@@ -70,12 +72,14 @@ func (h *handler) pathOf(key []byte) (partition clustermap.PartitionID, relays, 
 	partition = clustermap.SlotOf(key).Partition(h.server.partitionCount())
 	relays = r != nil && slices.Contains(r.partitions, partition)
 	_, hasBegun := h.conn.Session().Transaction.Key()
-	return partition, relays, relays && hasBegun || h.server.hot.Load().relays(partition)
+	return partition, relays, relays && hasBegun || h.server.hot.Load().relays(partition) || isWatched && h.server.mayLeave(partition)
 }
 
 // relays reports whether the command being dispatched is to be relayed. A connection changes its path only while it has nothing under way.
-func (h *handler) relays(key []byte) bool {
-	partition, relays, should := h.pathOf(key)
+func (h *handler) relays(key []byte) bool { return h.takePath(key, h.watches(key)) }
+
+func (h *handler) takePath(key []byte, isWatched bool) (relays bool) {
+	partition, relays, should := h.pathOf(key, isWatched)
 	if relays == should || h.conn.Pipeline().UnderWay() > 0 {
 		return relays
 	}
@@ -88,9 +92,9 @@ func (h *handler) relays(key []byte) bool {
 }
 
 // relaysBlock is relays for EXEC, which has taken the transaction off the connection by now.
-func (h *handler) relaysBlock(key []byte) bool {
-	_, relays, _ := h.pathOf(key)
-	return relays || h.relays(key)
+func (h *handler) relaysBlock(key []byte, isWatched bool) bool {
+	_, relays, _ := h.pathOf(key, isWatched)
+	return relays || h.takePath(key, isWatched)
 }
 
 // relaysPartition reports whether a command is a TALLOW PARTITION that is to be relayed.
@@ -116,7 +120,7 @@ func (h *handler) MustWait(parsed *command.Command) bool {
 	if !hasKey {
 		return h.relaysPartition(parsed.Args)
 	}
-	_, relays, should := h.pathOf(key)
+	_, relays, should := h.pathOf(key, h.watches(key))
 	return relays != should || relays && h.relaying.MustWait(parsed)
 }
 

@@ -23,7 +23,7 @@ type handler struct {
 	roundsStartBy atomic.Int64
 	// relaying is nil until the node first serves the connection as an edge.
 	relaying *relaying
-	seats    []seat
+	routing  routing
 	// unsampled counts the requests since the last sample, and receivedAt is when the latest came.
 	unsampled  int
 	receivedAt time.Duration
@@ -55,6 +55,9 @@ func (h *handler) IsElsewhere(partition clustermap.PartitionID) bool {
 
 func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 	op.Patient = op.Patient || parsed.Spec == command.ZChanges // if a pull were shed, all the reads that wait for it would come instead
+	if parsed.HasKey && h.watches(parsed.Key) {
+		keepWatcher(op, false)
+	}
 	switch {
 	case parsed.HasKey && !parsed.Spec.Is(command.Local) && h.runsAtEdge(op, parsed):
 	case parsed.Spec.Is(command.PerPartition):
@@ -113,7 +116,7 @@ func (h *handler) runLocal(op *conn.Call, parsed *command.Command) {
 // which knows better when to hold a block instead.
 func (h *handler) CheckQueued(op *conn.Call, parsed *command.Command) error {
 	layout := h.server.currentMap()
-	if !parsed.HasKey || h.conn.Tagged() || len(layout.Partitions) == 0 {
+	if !parsed.HasKey || h.conn.Tagged() || len(layout.Partitions) == 0 || h.watches(parsed.Key) {
 		return nil
 	}
 	slot := clustermap.SlotOf(parsed.Key)
@@ -132,14 +135,20 @@ func (h *handler) CheckQueued(op *conn.Call, parsed *command.Command) error {
 // RunBlock submits a block as one call, so that it is one entry in the log.
 func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 	key, hasKey := block.Key()
+	isWatched := h.isWatched(block)
+	if isWatched {
+		keepWatcher(op, !block.HasRequestID())
+	}
 	if hasKey {
-		if h.sample(key, block.Writes()); h.mayRelay() && h.relaysBlock(key) {
+		if h.sample(key, block.Writes()); (isWatched || h.mayRelay()) && h.relaysBlock(key, isWatched) {
 			h.relay(op).RunBlock(op, block)
 			return
 		}
 	}
 	if hasKey && h.routeToKey(op, key) || !hasKey && h.routeAnywhere(op) {
-		h.conn.WithholdBlockReplies(op)
+		if !isWatched {
+			h.conn.WithholdBlockReplies(op)
+		}
 		if block.IsRevocable() {
 			h.namePop(op, block.RequestID())
 		}

@@ -189,7 +189,7 @@ func TestResentBlockKeepsItsWatchesPastOtherBlocks(t *testing.T) {
 	for _, value := range []string{"first", "second"} {
 		c.converse("WATCH b", "+OK")
 		f.backend.refuseNext()
-		block(value, "-CLUSTERDOWN")
+		block(value, "-TRYAGAIN the partition has no")
 	}
 	f.dial().converse("SET b newer", "+OK")
 	c.runUnrelatedBlock()
@@ -208,7 +208,7 @@ func TestBlockResentAfterManyOtherRefusalsDoesNotRunUnguarded(t *testing.T) {
 	for number := range 17 {
 		c.converse("WATCH b", "+OK")
 		f.backend.refuseNext()
-		if reply := block(number); !strings.HasPrefix(reply, "-CLUSTERDOWN") {
+		if reply := block(number); !strings.HasPrefix(reply, "-TRYAGAIN the partition has no") {
 			t.Fatal(reply)
 		}
 	}
@@ -236,7 +236,7 @@ func TestResentBlockKeepsItsWatches(t *testing.T) {
 	}
 	c.converse("WATCH b", "+OK")
 	f.backend.refuseNext()
-	block("stale", "-CLUSTERDOWN")
+	block("stale", "-TRYAGAIN the partition has no")
 	f.backend.endWith("b", call.Overloaded)
 	block("stale", refusal)
 	f.backend.change(func() { clear(f.backend.outcomes) })
@@ -245,7 +245,7 @@ func TestResentBlockKeepsItsWatches(t *testing.T) {
 
 	c.converse("WATCH b", "+OK")
 	f.backend.refuseNext()
-	block("stale", "-CLUSTERDOWN")
+	block("stale", "-TRYAGAIN the partition has no")
 	f.dial().converse("SET b newest", "+OK")
 	c.runUnrelatedBlock()
 }

@@ -65,8 +65,8 @@ type Server struct {
 	walks   walks
 	tenure  *tenure
 	// hot is nil while no slot is.
-	hot       atomic.Pointer[hotSlots]
-	dealer    dealer
+	hot       atomic.Pointer[hotPartitions]
+	reach     guardedReach
 	loads     slotLoads
 	fillTurns copies.Turns
 	// popNames names the provisional pops of the node's own clients.
@@ -89,7 +89,7 @@ type Stats struct {
 func New(config conn.Config, backend Backend) *Server {
 	s := &Server{backend: backend, scripts: config.Scripts, news: news{leaving: map[clustermap.PartitionID]bool{}, next: make(chan struct{})}}
 	s.popNames, s.tenure = requestid.NewGenerator(), newTenure()
-	s.dealer.turns, s.loads.bySlot = map[clustermap.Slot]int{}, map[clustermap.Slot]*slotLoad{}
+	s.loads.bySlot = map[clustermap.Slot]*slotLoad{}
 	s.Server = conn.NewServer(config, conn.Service{
 		Open:      func(c *conn.Conn) conn.Handler { return &handler{server: s, conn: c, unsampled: rand.N(sampleEvery)} },
 		Info:      s.infoSections,

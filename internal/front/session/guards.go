@@ -61,6 +61,18 @@ func (t *Transaction) NoteSent(number uint64, args [][]byte) {
 	}
 }
 
+// HasWatches reports whether a key is watched, or the open block may get the watches of one that was refused.
+func (t *Transaction) HasWatches() bool { return t.block.HasWatches() || t.open && t.KeepsGuards() }
+
+// WatchesSlotOf is HasWatches for the slot of a key. It is for a node, whose blocks have one slot.
+func (t *Transaction) WatchesSlotOf(key []byte) bool {
+	if t.block.HasWatches() {
+		watched, _ := t.block.Key()
+		return command.SameSlot(watched, key)
+	}
+	return t.open && slices.ContainsFunc(t.guards.kept, func(g *command.Guard) bool { return command.SameSlot(g.Key(), key) })
+}
+
 // KeepGuard keeps the watches of a block that has not surely run. Without a wording they came from its own commands, as they will again.
 func (t *Transaction) KeepGuard(guard *command.Guard) {
 	g := &t.guards

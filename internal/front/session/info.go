@@ -95,7 +95,7 @@ func (h *Host) commonSections() []Section {
 			{"uptime_in_seconds", int64(time.Since(h.started).Seconds())},
 			{"uptime_in_days", int64(time.Since(h.started).Hours() / 24)},
 		}},
-		{Name: "Clients", Fields: []Field{{"connected_clients", h.sessions.count()}}},
+		{Name: "Clients", Fields: []Field{{"connected_clients", h.sessions.Load()}}},
 		{Name: "Persistence", Fields: []Field{{"loading", 0}, {"aof_enabled", 1}}},
 		{Name: "Replication", Fields: []Field{{"role", h.roleName("slave")}, {"connected_slaves", 0}}},
 		{Name: "Cluster", Fields: []Field{{"cluster_enabled", clusterEnabled}}},

@@ -44,7 +44,7 @@ type Host struct {
 	runID   [20]byte
 
 	lastID   atomic.Uint64
-	sessions census
+	sessions atomic.Int64
 }
 
 // NewHost returns a host without sessions.
@@ -97,12 +97,12 @@ func (h *Host) Open(remoteAddr, localAddr string) *Session {
 	s.Transaction.session = s
 	s.logOut()
 	s.id = h.lastID.Add(1)
-	h.sessions.add(s.Host(), 1)
+	h.sessions.Add(1)
 	return s
 }
 
 // Close forgets the session.
-func (s *Session) Close() { s.host.sessions.add(s.Host(), -1) }
+func (s *Session) Close() { s.host.sessions.Add(-1) }
 
 // relabel changes the client's name, user or library.
 func (s *Session) relabel(label *string, text string) { *label, s.sender = text, "" }

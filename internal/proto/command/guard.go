@@ -75,13 +75,19 @@ type Guard struct {
 	spans        bool
 }
 
+// HasWatches may be called on nil.
+func (b *Block) HasWatches() bool { return b != nil && len(b.watches) > 0 }
+
 // Guard returns nil if the block, which may be nil, has no watches.
 func (b *Block) Guard() *Guard {
-	if b == nil || len(b.watches) == 0 {
+	if !b.HasWatches() {
 		return nil
 	}
 	return &Guard{b.Wording, b.key, b.watches, b.spans}
 }
+
+// Key returns the first that is watched.
+func (g *Guard) Key() []byte { return g.key }
 
 // Bytes is about the memory that the guard takes.
 func (g *Guard) Bytes() int { return len(g.key) + len(g.watches) }

@@ -17,10 +17,10 @@ import (
 // maxDetourViews bounds the views that one keeps for its clients' choices of edges.
 const maxDetourViews = 2 * clustermap.MostEdges
 
-// A Detour sends a client to an edge for a hot slot. The first in a partition takes the slot's [Neighbours] along.
+// A Detour sends a client to an edge for a partition, but for its [SparedSlot].
 type Detour struct {
-	Slot clustermap.Slot
-	Edge clustermap.NodeID
+	Partition clustermap.PartitionID
+	Edge      clustermap.NodeID
 }
 
 // OpenEdges returns those to which the node self may send clients.
@@ -37,13 +37,21 @@ func OpenEdges(layout *clustermap.Map, hot *clustermap.HotSlot, self clustermap.
 // RankEdges puts edges in the order in which the client with some lot prefers them. This is rendezvous
 // hashing: all nodes agree, and an edge that comes or goes changes the first choice of no other's clients.
 func RankEdges(edges []clustermap.NodeID, lot uint64) []clustermap.NodeID {
+	return slices.SortedFunc(slices.Values(edges), Preference(lot))
+}
+
+// Preference compares two edges as [RankEdges] does.
+func Preference(lot uint64) func(a, b clustermap.NodeID) int {
 	weight := func(edge clustermap.NodeID) uint64 {
 		var bytes [4]byte
 		binary.BigEndian.PutUint32(bytes[:], uint32(edge))
 		return xxh3.HashSeed(bytes[:], lot)
 	}
-	return slices.SortedFunc(slices.Values(edges), func(a, b clustermap.NodeID) int { return cmp.Compare(weight(a), weight(b)) })
+	return func(a, b clustermap.NodeID) int { return cmp.Compare(weight(a), weight(b)) }
 }
+
+// LotOf returns the lot of every stock client on a host.
+func LotOf(host string) uint64 { return xxh3.HashString(host) }
 
 // WithDetours returns the same view, except that Slots, Shards and Nodes give some slots to their edges.
 func (v *View) WithDetours(detours []Detour) *View {
@@ -62,46 +70,48 @@ func (v *View) WithDetours(detours []Detour) *View {
 	return v.detoured[name]
 }
 
-// Neighbours returns the range of slots that go to the edges of a hot one. That is its partition, but for one slot if its owner would be left with none.
-func Neighbours(layout *clustermap.Map, hot clustermap.Slot) (first, last clustermap.Slot) {
-	own := layout.PartitionOf(hot)
-	first, last = own.ID.Slots(len(layout.Partitions))
-	owner := Owner(layout, own)
+// SparedSlot returns the slot of a hot partition that stays with its owner, if that would be left with none. It is the last that is not hot.
+func SparedSlot(layout *clustermap.Map, id clustermap.PartitionID) (slot clustermap.Slot, isSpared bool) {
+	owner := Owner(layout, layout.Partitions[id])
 	hasOther := slices.ContainsFunc(layout.Partitions, func(p *clustermap.Partition) bool {
 		return Owner(layout, p) == owner && !slices.ContainsFunc(layout.Hot, func(h *clustermap.HotSlot) bool { return layout.PartitionOf(h.Slot) == p })
 	})
-	switch {
-	case hasOther:
-		return first, last
-	case layout.HotSlot(last) == nil:
-		return first, last - 1
-	case layout.HotSlot(first) == nil:
-		return first + 1, last
+	first, slot := id.Slots(len(layout.Partitions))
+	for slot > first && layout.HotSlot(slot) != nil {
+		slot--
 	}
-	return hot, hot
+	return slot, !hasOther
 }
 
-// takeDetours cuts slots out of their ranges. An edge is its own replica, since a read is best served there too.
-func (v *View) takeDetours(ranges []slotRange, detours []Detour) []slotRange {
-	for at, detour := range detours {
-		cut := slotRange{first: detour.Slot, last: detour.Slot, owner: detour.Edge}
-		if !slices.ContainsFunc(detours[:at], func(d Detour) bool { return v.layout.PartitionOf(d.Slot) == v.layout.PartitionOf(detour.Slot) }) {
-			cut.first, cut.last = Neighbours(v.layout, detour.Slot)
+// takeDetours gives partitions to their edges. It takes one range for each partition.
+// An edge is its own replica, since a read is best served there too.
+func (v *View) takeDetours(partitions []slotRange, detours []Detour) []slotRange {
+	ranges := make([]slotRange, 0, len(partitions)+2*len(detours))
+	for id, whole := range partitions {
+		i := slices.IndexFunc(detours, func(d Detour) bool { return int(d.Partition) == id })
+		if i < 0 {
+			ranges = append(ranges, whole)
+			continue
 		}
-		if v.shards[detour.Edge-1].readPort != 0 {
-			cut.replicas = replicaList{detour.Edge}
+		giveAway := func(first, last clustermap.Slot) {
+			part := slotRange{first: first, last: last, owner: detours[i].Edge}
+			if v.shards[part.owner-1].readPort != 0 {
+				part.replicas = replicaList{part.owner}
+			}
+			ranges = append(ranges, part)
 		}
-		i := slices.IndexFunc(ranges, func(r slotRange) bool { return r.last >= detour.Slot })
-		before, after, parts := ranges[i], ranges[i], []slotRange{cut}
-		if before.first < cut.first {
-			before.last = cut.first - 1
-			parts = slices.Insert(parts, 0, before)
+		spared, isSpared := SparedSlot(v.layout, detours[i].Partition)
+		if !isSpared {
+			giveAway(whole.first, whole.last)
+			continue
 		}
-		if after.last > cut.last {
-			after.first = cut.last + 1
-			parts = append(parts, after)
+		if spared > whole.first {
+			giveAway(whole.first, spared-1)
 		}
-		ranges = slices.Replace(ranges, i, i+1, parts...)
+		ranges = append(ranges, slotRange{spared, spared, whole.owner, whole.replicas})
+		if spared < whole.last {
+			giveAway(spared+1, whole.last)
+		}
 	}
 	return ranges
 }

@@ -5,8 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -268,37 +268,52 @@ func masterOf(ctx context.Context, conn *redis.Conn) (address string, err error)
 	return address, nil
 }
 
-func TestClientsAreSpreadEvenlyAndKeepTheirEdges(t *testing.T) {
+// fromHost returns a connection from one of the machine's loopback addresses.
+func fromHost(t *testing.T, host byte, node *testcluster.Process) *redis.Conn {
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, host)}}
+	c := redis.NewClient(&redis.Options{Addr: node.Addr, MaxRetries: -1, ReadTimeout: testcluster.Patience, Dialer: dialer.DialContext})
+	t.Cleanup(func() { _ = c.Close() })
+	return c.Conn()
+}
+
+// edgeOfHost requires that all nodes show a host one table, and send it to the edge in that.
+func edgeOfHost(t *testing.T, cluster *testcluster.Cluster, host byte) (edge string, err error) {
+	tables := map[string]bool{}
+	for _, node := range cluster.Nodes {
+		conn := fromHost(t, host, node)
+		tables[fmt.Sprint(conn.Do(t.Context(), "CLUSTER", "SLOTS").Val())] = true
+		if edge, err = masterOf(t.Context(), conn); err != nil || len(tables) > 1 {
+			return "", fmt.Errorf("host %d is shown %v (%w)", host, tables, err)
+		}
+		if moved := conn.ZCard(t.Context(), hotKey).Err(); (moved == nil) != (node.Addr == edge) || moved != nil && !strings.HasSuffix(moved.Error(), " "+edge) {
+			return "", fmt.Errorf("%s shows %s, and a command there gets %w", node.Addr, edge, moved)
+		}
+	}
+	return edge, nil
+}
+
+func TestAllNodesShowAHostOneEdgeAndHostsUseThemAll(t *testing.T) {
 	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has many loopback addresses")
+	}
+	const hosts = 16 // every set of three of the nodes gets some on each edge
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4})
 	if _, err := cluster.Run("hot", hotKey, "--edges", "4"); err == nil || !strings.Contains(err.Error(), "start more nodes") {
 		t.Errorf("more edges than nodes gave %v", err)
 	}
-	cluster.MustRun("hot", hotKey, "--edges", "1")
-	early := plain(t, openEdges(t, cluster)[0]).Conn()
-	testcluster.Eventually(t, func() error { return early.ZCard(t.Context(), hotKey).Err() })
 	cluster.MustRun("hot", hotKey, "--edges", "3")
-	if err := early.ZCard(t.Context(), hotKey).Err(); !redis.HasErrorPrefix(err, "MOVED") {
-		t.Errorf("a client of the only edge got %v when more had opened", err)
-	}
 	// A starved node may lose its place meanwhile, so the count is made again until one meets no change.
 	testcluster.Eventually(t, func() error {
-		const each = 4
-		want, got := map[string]int{}, map[string]int{}
-		for _, edge := range openEdges(t, cluster) {
-			want[edge.Addr] = each
-		}
-		primary := plain(t, cluster.Primary(hotKey))
-		for range 3 * each {
-			conn := primary.Conn()
-			address, err := masterOf(t.Context(), conn)
-			if moved := conn.ZCard(t.Context(), hotKey).Err(); err != nil || moved == nil || !strings.HasSuffix(moved.Error(), " "+address) {
-				return fmt.Errorf("a connection is shown %s (%w), and its command gets %w", address, err, moved)
+		used := map[string]bool{}
+		for host := range byte(hosts) {
+			edge, err := edgeOfHost(t, cluster, host+1)
+			if used[edge] = true; err != nil {
+				return err
 			}
-			got[address]++
 		}
-		if !maps.Equal(got, want) {
-			return fmt.Errorf("the edges have got %v clients", got)
+		if len(used) != 3 {
+			return fmt.Errorf("the hosts use the edges %v", used)
 		}
 		return nil
 	})
