@@ -66,6 +66,7 @@ The sections below list every page by topic. [bugs/](bugs) has a page for each b
 - [four-node-placement](four-node-placement.md): In a cluster of four, each node leads all its copysets.
 - [hot-partitions](hot-partitions.md): A hot partition's primary goes to a machine with spare cores.
 - [edges](edges.md): Nodes serve a hot slot as gateways do, and the controllers choose how many.
+- [one-table](one-table.md): Why a stock client's edge depends on its host alone, and what that costs in spread.
 - [busy-edges](busy-edges.md): What an edge spends on packets and wake-ups, and why it collapsed after a stall.
 - [crowded-balancing](crowded-balancing.md): Primaries change hands less readily when all machines lack CPU.
 - [repair](repair.md): Stuck moves don't use up the limit on moves, and one end of a broken link counts as lost.

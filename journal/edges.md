@@ -13,9 +13,9 @@ One small machine takes about 105,000 packets a second, and a request with its r
 | How an edge logs in | A one-time ticket and the certificate, from the peer port | The default user, which an operator may have turned off. Carrying the requests on the peer port, whose frames the event loops can't read |
 | No circles | Tallow's own client is never redirected to an edge, and is relayed only on a connection that asked for it. An edge serves before it is shown, and after | A count of hops in each request, which stock clients can't carry |
 | The Go client | It asks for its edge and spare every 2 s, in a packet that it sends anyway, and has one more connection | A new format of the routes, which release 0.4 refuses. `MOVED`, which it would take for a new primary. Its main connection, whose calls would change path under way |
-| Whose edge | By the client's host, or in turn for a host with over a sixteenth of an edge's share | By host alone: a few large hosts spread badly. By connection alone: each fetch of the slots would move the client |
+| Whose edge | By the client's host alone, so that [all nodes show it one table](one-table.md). A few large hosts spread badly | In turn for a large host, as in 0.5.0: each fetch of the slots moved the client |
 | When an edge is cut off | Its primary has not answered `PING` for 2 s of an active epoch | A read of the partition: one long command would close all edges, and send every client to the primary |
-| When edges are added | Each client of an old edge is dealt again, once | Leaving them: every edge accepts the slot, so nobody would ever move |
+| When edges are added | An edge sends on, once, the clients whose host prefers a new one | Leaving them: every edge accepts the slot, so nobody would ever move |
 | Which nodes | Any sound node, then a limp one, and a backup of the slot last. An edge gives way when a better node is free | A backup before a limp node: on a cluster of small machines that backup lost a third of its core |
 | Memory for copies | What the node's own sorted sets leave of its heap, less a tenth of `--memory`. Without room it relays | A fixed share, which every node that is no edge would waste |
 | Links to the primary | One for all of an edge's loops, with its batches spaced so that all edges together fit the primary's machine | One for each loop, each sending at once: the primary's packets then rise with the number of edges |

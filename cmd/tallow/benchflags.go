@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/netip"
 	"os"
 	"strings"
 	"time"
@@ -124,6 +125,7 @@ type benchWorkloadFlags struct {
 	Uncache       localPath     `group:"Load" placeholder:"FOLDER" help:"Keep dropping the tables of the nodes under this folder from the page cache."`
 	Slice         int           `group:"Load" placeholder:"EDGES" help:"Send all the updates, but only the reads of one in so many edges, from the game servers at one edge or gateway."`
 	Gateway       addressList   `group:"Store" placeholder:"ADDRS" help:"Where the game servers of the target tallow-gateway connect, each to one."`
+	Sources       netip.Prefix  `group:"Store" placeholder:"CIDR" help:"This machine's addresses, from which stock game servers connect, each from the next. An address uses one edge. On Linux the default for seeds on loopback is 127.1.0.0/16."`
 	NoIDs         bool          `group:"Load" name:"no-ids" help:"Send writes without request IDs, for tallow-plain and tallow-gateway."`
 	Spin          bool          `group:"Load" help:"Poll instead of sleeping, on all the generator's cores but one. It needs cores of its own, and a target other than tallow."`
 	GiveUpAfter   time.Duration `group:"Load" help:"How long game servers wait in silence before they resend under the same request IDs, up to three times (default: they wait)."`
@@ -164,7 +166,7 @@ func (f *benchWorkloadFlags) plan() bench.Plan {
 			ActivePlayers: f.ActivePlayers, ColdLogins: f.ColdLogins, Slice: f.Slice,
 		},
 		Shape:    workload.Shape{Even: f.Even},
-		Habits:   bench.Habits{Gateways: strings.Join(f.Gateway, ","), NoIDs: f.NoIDs, GiveUpAfter: f.GiveUpAfter},
+		Habits:   bench.Habits{Gateways: strings.Join(f.Gateway, ","), Sources: f.Sources, NoIDs: f.NoIDs, GiveUpAfter: f.GiveUpAfter},
 		Servers:  cmp.Or(f.Servers, preset.Servers),
 		Patient:  f.Patient,
 		Stages:   f.Stages,

@@ -10,5 +10,4 @@
 
 ## Still open
 
-redis-py drops the watch in the same way when that read finds its node dead, or the partition moved, with or without edges. Both were reproduced. It also does when another thread has changed the client's table of slots, as after a `MOVED` to a new edge.
-The node that gets the block never saw the `WATCH`, so it can't tell. A former primary could relay as a former edge does, which would cure the case of a move. That has not been tried.
+A former primary [now relays too](watch-lost-in-a-move.md). redis-py still drops the watch when its node dies, or when another thread has changed the client's table of slots. The node that gets the block never saw the `WATCH`, so it can't tell.

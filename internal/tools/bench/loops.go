@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"net/netip"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,7 +16,7 @@ const serveEvery = 50 * time.Microsecond
 
 // A loop is where one lane runs, and what drives the clients of its game servers.
 type loop interface {
-	newSender() (sender, error)
+	newSender(source netip.Addr) (sender, error)
 	// start runs a lane's work, which must call Serve often.
 	start(work func())
 	// Serve writes what has been sent and reads replies, for no longer than limit. It may return early.
@@ -28,7 +29,11 @@ type loop interface {
 // fleetLoop plays stock clients.
 type fleetLoop struct{ *fleet.Fleet }
 
-func (l fleetLoop) newSender() (sender, error) { return stockSender{l.NewClient()}, nil }
+func (l fleetLoop) newSender(source netip.Addr) (sender, error) {
+	c := l.NewClient()
+	c.Source = source
+	return stockSender{c}, nil
+}
 
 func (l fleetLoop) start(work func()) { l.Post(work) }
 
@@ -41,7 +46,7 @@ type goLoop struct {
 	number, count int
 }
 
-func (l *goLoop) newSender() (sender, error) {
+func (l *goLoop) newSender(netip.Addr) (sender, error) {
 	own, err := client.New(l.options)
 	if err == nil && l.events != nil {
 		own = own.SiblingOn(l.events, l.options.RESP3) // the first has no connections to close

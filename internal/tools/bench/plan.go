@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"errors"
+	"net/netip"
 	"runtime"
 	"time"
 
@@ -62,6 +63,8 @@ type Plan struct {
 type Habits struct {
 	// Gateways are the addresses for the target TallowGateway, between commas. Each game server keeps to one.
 	Gateways string
+	// Sources has the addresses from which stock clients connect, each from the next. It is one generator's own.
+	Sources netip.Prefix `json:"-"`
 	// NoIDs has stock clients send their writes without request IDs.
 	NoIDs bool
 	// GiveUpAfter, if set, is how long they wait in silence before they send their requests again.
@@ -72,6 +75,8 @@ func (h Habits) validate(target Target) error {
 	switch {
 	case (h.Gateways != "") != (target == TallowGateway):
 		return errors.New("a gateway's address and the target tallow-gateway need each other")
+	case h.Sources.IsValid() && target == Tallow:
+		return errors.New("the Go client spreads over edges from one address; --sources is for the target tallow-plain")
 	case h.GiveUpAfter < 0:
 		return errors.New("the time to give up after must not be negative")
 	case h.NoIDs && target == Tallow:

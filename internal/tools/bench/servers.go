@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"strings"
 	"sync"
 	"time"
@@ -22,6 +23,7 @@ type gameServer struct {
 	mutex sync.Mutex // guards the pointer below while a run lasts
 	*connection
 	loop           loop
+	source         netip.Addr
 	earlierResends uint64 // by the clients that it has replaced
 }
 
@@ -72,9 +74,10 @@ func (s *Session) makeServers() error {
 		}
 		s.loops = append(s.loops, loop)
 	}
+	sources := s.sources()
 	for number := range s.setup.servers {
-		server := &gameServer{loop: s.loops[number%len(s.loops)]}
-		fresh, err := server.loop.newSender()
+		server := &gameServer{loop: s.loops[number%len(s.loops)], source: sources.next()}
+		fresh, err := server.loop.newSender(server.source)
 		if err != nil {
 			return err
 		}
@@ -124,7 +127,7 @@ func (s *Session) reconnectAt(when time.Time) (finish func()) {
 	timer := time.AfterFunc(time.Until(when), func() {
 		defer replacing.Done()
 		for _, server := range s.servers {
-			fresh, _ := server.loop.newSender() // connectServers has had these options accepted
+			fresh, _ := server.loop.newSender(server.source) // connectServers has had these options accepted
 			replacing.Go(func() { server.replace(fresh) })
 		}
 	})

@@ -10,7 +10,7 @@ WALLET = "{event}wallet"
 
 def main() -> None:
     client = RedisCluster(host=sys.argv[1], port=int(sys.argv[2]), decode_responses=True)
-    pipe, seen = client.pipeline(transaction=True), 0
+    pipe, seen = client.pipeline(transaction=True), 0  # type: ignore[no-untyped-call]
     for line in sys.stdin:
         step = line.strip()
         try:

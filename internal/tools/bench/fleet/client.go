@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,9 @@ type request struct {
 
 // A Client is one game server's.
 type Client struct {
+	// Source may be set before the first use, and is the address from which it connects.
+	Source netip.Addr
+
 	fleet *Fleet
 	routes
 	conns    []*conn

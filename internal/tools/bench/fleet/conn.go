@@ -43,7 +43,7 @@ func dial(owner *Client, address string) *conn {
 		c.ask(resp.AppendCommand(nil, "AUTH", cmp.Or(user, "default"), password), func(client.Reply, error) {}) // what follows shows a refusal
 	}
 	go func() {
-		fd, err := f.openSocket(address)
+		fd, err := f.openSocket(owner.Source, address)
 		f.Post(func() { c.dialled(fd, err) })
 	}()
 	return c

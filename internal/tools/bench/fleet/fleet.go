@@ -33,7 +33,8 @@ type Options struct {
 	Seeds, Gateways []string
 	User, Password  string
 	TLS             *tls.Config
-	Dial            func(ctx context.Context, network, address string) (net.Conn, error)
+	// Dial, if set, makes every connection, whatever its client's source.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// AfterWrites, in wire form, follows each batch of writes. They are answered only when it has been.
 	AfterWrites []byte
 	// Timeout bounds a request's retries.
@@ -79,9 +80,6 @@ func Start(options Options) (*Fleet, error) {
 	poller, err := newPoller()
 	if err != nil {
 		return nil, err
-	}
-	if options.Dial == nil {
-		options.Dial = new(net.Dialer).DialContext
 	}
 	f := &Fleet{options: options, poller: poller, input: make([]byte, readBytes), began: time.Now(), tables: map[uint64]*table{}}
 	go f.run()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"syscall"
 
@@ -19,10 +20,18 @@ type event struct {
 }
 
 // openSocket dials, and returns a non-blocking descriptor that the Go runtime knows nothing of. It may take long.
-func (f *Fleet) openSocket(address string) (fd int, err error) {
+func (f *Fleet) openSocket(source netip.Addr, address string) (fd int, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), f.patience())
 	defer cancel()
-	conn, err := f.options.Dial(ctx, "tcp", address)
+	dial := f.options.Dial
+	if dial == nil {
+		dialer := new(net.Dialer)
+		if source.IsValid() {
+			dialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
+		}
+		dial = dialer.DialContext
+	}
+	conn, err := dial(ctx, "tcp", address)
 	if err != nil {
 		return noSocket, err
 	}
