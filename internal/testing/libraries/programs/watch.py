@@ -9,7 +9,9 @@ WALLET = "{event}wallet"
 
 
 def main() -> None:
-    client = RedisCluster(host=sys.argv[1], port=int(sys.argv[2]), decode_responses=True)
+    client = RedisCluster(
+        host=sys.argv[1], port=int(sys.argv[2]), decode_responses=True
+    )
     pipe, seen = client.pipeline(transaction=True), 0  # type: ignore[no-untyped-call]
     for line in sys.stdin:
         step = line.strip()
