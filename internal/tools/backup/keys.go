@@ -117,7 +117,7 @@ func (r *keyRestore) rename(key *values.KeyInfo) (chosen bool, err error) {
 	case len(r.prefix)+len(key.Name) > command.MaxKeyBytes:
 		return false, tap.Final(fmt.Errorf("with the prefix, the name of %.80q is over %d bytes", key.Name, command.MaxKeyBytes))
 	}
-	key.Name = slices.Concat(r.prefix, key.Name)
+	key.Name, key.Frozen = slices.Concat(r.prefix, key.Name), key.Frozen && len(r.prefix) == 0 // like any copy
 	return true, nil
 }
 

@@ -47,7 +47,7 @@ func TestChosenKeysAreRestoredAndNoOthers(t *testing.T) {
 	for _, prefix := range []string{"", "copy:"} {
 		cluster.MustRun("restore", dir, "--match", "chosen:*", "--prefix", prefix, "--yes")
 		for _, key := range chosen {
-			key.Name = prefix + key.Name
+			key.Name, key.Frozen = prefix+key.Name, key.Frozen && prefix == ""
 			want = append(want, key)
 		}
 		sample.Check(t, c, want)

@@ -50,6 +50,22 @@ func TestExportToAClusterAndBack(t *testing.T) {
 	}
 }
 
+func TestExportNamesTheLibrariesThatStayBehind(t *testing.T) {
+	t.Parallel()
+	valkey := startValkey(t, testcluster.Ports(t, 1), redis.Options{})
+	c := sample.Connect(t, testcluster.Start(t, testcluster.Options{Partitions: 1}))
+	sample.Do(t, c, "FUNCTION", "LOAD", "#!lua name=rewards\nredis.register_function('one', function() return 1 end)")
+	var isNamed atomic.Bool
+	_, err := importer.Export(t.Context(), importer.Options{From: importer.Address{HostPort: valkey.Options().Addr}, Target: c, Progress: func(line string) {
+		if strings.Contains(line, `library "rewards" was not copied`) {
+			isNamed.Store(true)
+		}
+	}})
+	if err != nil || !isNamed.Load() {
+		t.Errorf("the library was named: %t (%v)", isNamed.Load(), err)
+	}
+}
+
 func TestExportFailsIfTallowIsWrittenToAfterItsComparison(t *testing.T) {
 	t.Parallel()
 	valkey := startValkey(t, testcluster.Ports(t, 1), redis.Options{})

@@ -42,7 +42,7 @@ func (s *source) warnOfLeftovers(ctx context.Context, report *Report) {
 			warnOfUnknown("function libraries", err)
 		}
 		for _, library := range libraries {
-			report.warn(fmt.Sprintf("function library %q was not copied; load its code with FUNCTION LOAD", library.Name))
+			report.warn(libraryLeft(library.Name))
 		}
 
 		users, err := master.ACLUsers(ctx).Result()
@@ -52,6 +52,27 @@ func (s *source) warnOfLeftovers(ctx context.Context, report *Report) {
 		for _, user := range users {
 			if user != "default" {
 				report.warn(fmt.Sprintf("user %q was not copied; make it with ACL SETUSER", user))
+			}
+		}
+	}
+}
+
+func libraryLeft(name string) string {
+	return fmt.Sprintf("function library %q was not copied; load its code with FUNCTION LOAD", name)
+}
+
+// warnOfLibraries names those that an export leaves in Tallow.
+func (im *importer) warnOfLibraries(ctx context.Context) {
+	libraries, err := im.target.Do(ctx, "FUNCTION", "LIST")
+	if err != nil {
+		im.progress(fmt.Sprintf("WARNING function libraries are not copied, and Tallow did not say whether it has any: %v", err))
+		return
+	}
+	for _, library := range libraries.All() {
+		const nameAt = 1 // behind "library_name"
+		for at, field := range library.All() {
+			if name, _ := field.Text(); at == nameAt {
+				im.progress("WARNING " + libraryLeft(name))
 			}
 		}
 	}

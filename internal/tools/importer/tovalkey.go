@@ -31,6 +31,7 @@ func Export(ctx context.Context, options Options) (keys int64, err error) {
 	if im.source.hasMetFeed.Load() {
 		im.progress("WARNING " + feedsStayBehind)
 	}
+	im.warnOfLibraries(ctx)
 	if to.frozen.Count > 0 {
 		im.progress(fmt.Sprintf("WARNING Valkey has no freezes, and %s had one: %s", to.frozen.count(), to.frozen.examples()))
 	}
