@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -19,7 +20,7 @@ func TestABurstThatOneHubBringsFirstEndsNoSubscriber(t *testing.T) {
 			time.Sleep(time.Second)
 			w.fail(silent, "s>b", "s>c")
 			for i := range burst.messages {
-				publisher.Publish(command.Message{Channel: fmt.Sprint("c", i%burst.channels)}, func(int64, error) {})
+				publisher.Publish(command.Message{Channel: fmt.Sprint("c", i%burst.channels)}, call.LateWrite, func(int64, error) {})
 			}
 			time.Sleep(time.Second)
 			w.fail(none, "s>b", "s>c")

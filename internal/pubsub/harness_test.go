@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -229,7 +230,7 @@ func (l listener) expect(cause error, payloads ...string) {
 
 func (w *world) publish(r *Relay, channel, payload string) (subscribers int64, err error) {
 	answered := make(chan struct{})
-	r.Publish(command.Message{Channel: channel, Payload: []byte(payload)}, func(count int64, failure error) {
+	r.Publish(command.Message{Channel: channel, Payload: []byte(payload)}, call.LateWrite, func(count int64, failure error) {
 		subscribers, err = count, failure
 		close(answered)
 	})

@@ -38,6 +38,7 @@ type Link struct {
 	review chan struct{}
 	// hasAskedClock says that the relay has made its first request. One of release 0.3 never makes it.
 	hasAskedClock bool
+	limit         postLimit
 }
 
 // Open returns a link whose replies and pushes go to out. Check must have succeeded.
@@ -120,6 +121,8 @@ func (l *Link) answer(dst []byte, args [][]byte) ([]byte, error) {
 			return nil, errBadRequest
 		}
 		return l.post(dst, topic, args[3], s)
+	case askLimit, askAgain:
+		return resp.AppendWireInt(dst, 0), l.setLimit(request, topic, args[3])
 	case askCount:
 		if !isInSet(partitionOf(h.currentMap(), topic.slot()), h.self) {
 			return nil, errNotHere
@@ -153,6 +156,9 @@ func (l *Link) post(dst []byte, topic Topic, payload []byte, s stamp) ([]byte, e
 	for h := l.hub; !l.closed; h.mu.Lock() {
 		if h.isAbandoningSet(partitionOf(h.currentMap(), topic.slot())) {
 			break
+		}
+		if l.limit.refuses(topic.slot(), h.now()) {
+			return nil, errLate
 		}
 		subscribers, wait := h.publish(topic, payload, s)
 		if wait == nil {

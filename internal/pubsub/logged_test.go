@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
@@ -81,7 +82,7 @@ func TestALoggedMessageIsDeliveredOrReported(t *testing.T) {
 		filler := logged(1)
 		filler.Channel, filler.Payload = "other", make([]byte, mostUnsentBytes/4)
 		for range 4 {
-			w.hubs["a"].own.Publish(filler, func(int64, error) {})
+			w.hubs["a"].own.Publish(filler, call.LateWrite, func(int64, error) {})
 		}
 		w.hubs["a"].own.PublishLogged(logged(2), time.Now(), time.Now(), func() {})
 		time.Sleep(doubtTime)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -15,7 +16,7 @@ func (w *world) burst(r *Relay) (payloads []string, outcomes map[error]int) {
 	for i := range count {
 		payloads = append(payloads, fmt.Sprint(i))
 		payload := append([]byte(payloads[i]), make([]byte, 950)...)
-		r.Publish(command.Message{Channel: news.Name, Payload: payload}, func(_ int64, err error) { results <- err })
+		r.Publish(command.Message{Channel: news.Name, Payload: payload}, call.LateWrite, func(_ int64, err error) { results <- err })
 	}
 	for range count {
 		outcomes[<-results]++
@@ -61,7 +62,7 @@ func TestMostOfALongLineThatHasStoppedIsInNoDoubt(t *testing.T) {
 		publisher, results, outcomes, began := w.relay("publisher"), make(chan error, count), map[error]int{}, time.Now()
 		w.fail(dead, "b", "c")
 		for range count {
-			publisher.Publish(command.Message{Channel: news.Name}, func(_ int64, err error) { results <- err })
+			publisher.Publish(command.Message{Channel: news.Name}, call.LateWrite, func(_ int64, err error) { results <- err })
 		}
 		for range count {
 			outcomes[<-results]++

@@ -55,6 +55,8 @@ type route struct {
 	set set
 	// isSpoilt says that the hub has refused a letter, or named another set, since it was sent all of them.
 	isSpoilt bool
+	// round counts how often all have been sent again for errLate. The hub has been told of those up to toldRound.
+	round, toldRound int
 }
 
 type letter struct {
@@ -67,6 +69,8 @@ type letter struct {
 	// claims are for the logged messages that it stands for, until it is published.
 	claims   []claim
 	postedAt instant
+	// lateAt is when a hub must no longer take it, if it has been withdrawn by then. It is zero for a logged one.
+	lateAt instant
 	// linedUpAt is when it went out or was renewed, and movedAt when a hub last answered a copy that had been queued by then.
 	// Its time limits count from the latter, so a long line that moves is never cut short.
 	linedUpAt, movedAt instant
@@ -130,10 +134,11 @@ func (m *letter) isInDoubt() bool { return m.mayBeSent || m.onWire > 0 || len(m.
 
 // Publish sends a message, which it keeps. No subscriber gets it twice. Done must neither block nor use the relay, and may be called at once.
 // After withdraw, no more copies leave, and the outcome is ErrMayBeSent unless there has been one.
-func (r *Relay) Publish(message command.Message, done func(subscribers int64, err error)) (withdraw func()) {
+// Those that have left are refused once lateIn has passed, or soon after the withdrawal if that is later.
+func (r *Relay) Publish(message command.Message, lateIn time.Duration, done func(subscribers int64, err error)) (withdraw func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	m := &letter{Message: message, stamp: stamp{at: r.now()}, done: done}
+	m := &letter{Message: message, stamp: stamp{at: r.now()}, lateAt: max(r.now()+lateIn, 1), done: done}
 	r.post(m)
 	return func() {
 		r.mu.Lock()
@@ -251,7 +256,7 @@ func (r *Relay) send(box *outbox, to *route, letters ...*letter) {
 		if m.done != nil {
 			to.owed++
 			m.awaited = append(m.awaited, l)
-			l.enqueue(parcel{m, box, to, r.now()})
+			l.enqueue(parcel{m, box, to, r.now(), to.round})
 		}
 	}
 }
@@ -267,7 +272,8 @@ func (r *Relay) settle(l *uplink, p parcel, subscribers int64, named set, err er
 	}
 	if err != nil {
 		lost, _ := errors.AsType[duplex.LostError](err)
-		to.isSpoilt, m.mayBeSent, m.refusal = true, m.mayBeSent || lost.MayHaveArrived, cmp.Or(m.refusal, lastingRefusal(err))
+		to.isSpoilt = to.isSpoilt || !errors.Is(err, errLate)
+		m.mayBeSent, m.refusal = m.mayBeSent || lost.MayHaveArrived, cmp.Or(m.refusal, lastingRefusal(err))
 	} else {
 		to.set, to.isSpoilt = named, to.isSpoilt || to.set != nil && !slices.Equal(to.set, named)
 		m.receipts = slices.DeleteFunc(m.receipts, func(r receipt) bool { return r.address == to.address })

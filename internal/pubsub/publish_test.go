@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -61,7 +62,7 @@ func TestEachMessageComesOnceInOrderAndSoonThroughEachFault(t *testing.T) {
 						for i := range wanted {
 							wanted[i] = append(wanted[i], payload)
 						}
-						publisher.Publish(command.Message{Channel: news.Name, Payload: []byte(payload)}, func(_ int64, err error) {
+						publisher.Publish(command.Message{Channel: news.Name, Payload: []byte(payload)}, call.LateWrite, func(_ int64, err error) {
 							if err != nil || time.Since(began) > lateAfter+retryPause {
 								w.Errorf("message %s took %v: %v", payload, time.Since(began), err)
 							}
@@ -206,7 +207,7 @@ func TestAMessageIsNotGivenUpWithAnOlderOne(t *testing.T) {
 	inWorld(t, "", func(w *world) {
 		l, publisher := w.listen(w.relay("subscriber"), news), w.relay("p")
 		w.fail(dead, "p>a", "p>b", "p>c")
-		publisher.Publish(command.Message{Channel: news.Name, Payload: []byte("older")}, func(int64, error) {})
+		publisher.Publish(command.Message{Channel: news.Name, Payload: []byte("older")}, call.LateWrite, func(int64, error) {})
 		time.Sleep(patience / 2)
 		time.AfterFunc(3*patience/4, func() { w.fail(none, "p>a", "p>b", "p>c") })
 		w.mustPublish(publisher, "newer", 1)

@@ -72,8 +72,10 @@ const (
 	// askClock has no arguments, and is answered with the hub's time. It is a link's first request.
 	askClock = "clock"
 	// askPost has a message and its stamp. It is answered with the number of subscribers, the hub's time and the slot's set.
-	askPost  = "post"
-	askCount = "count"
+	askPost = "post"
+	// askLimit has the hub's time after which it refuses the posts that follow, or 0. askAgain also ends its refusal of the slot (late.go).
+	askLimit, askAgain = "limit", "again"
+	askCount           = "count"
 	// askReach is askCount with the subscribers of the patterns that match.
 	askReach = "reach"
 	// askTaken has a source, and is answered with the highest number of its messages that the hub has had for the slot.

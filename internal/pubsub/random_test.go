@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -67,7 +68,7 @@ func (x *trial) publish(r *Relay) {
 	number := len(x.published)
 	x.published = append(x.published, false)
 	x.mu.Unlock()
-	r.Publish(command.Message{Channel: news.Name, Payload: []byte(strconv.Itoa(number))}, func(_ int64, err error) {
+	r.Publish(command.Message{Channel: news.Name, Payload: []byte(strconv.Itoa(number))}, call.LateWrite, func(_ int64, err error) {
 		x.mu.Lock()
 		defer x.mu.Unlock()
 		x.published[number] = err == nil

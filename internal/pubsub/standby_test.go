@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -86,7 +87,7 @@ func TestABackupKeepsAMessageForWhichItsPrimaryHadNoRoom(t *testing.T) {
 	inWorld(t, "", func(w *world) {
 		l, b := w.listen(w.relay("subscriber"), news), backup{world: w}
 		w.fail(dead, "a>a", "a>b", "a>c")
-		w.hubs["a"].own.Publish(command.Message{Channel: "other", Payload: make([]byte, mostUnsentBytes)}, func(int64, error) {})
+		w.hubs["a"].own.Publish(command.Message{Channel: "other", Payload: make([]byte, mostUnsentBytes)}, call.LateWrite, func(int64, error) {})
 		for number := 1; number <= 3; number++ {
 			w.sendAsPrimary(logged(number))
 			b.apply(logged(number))

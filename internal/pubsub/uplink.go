@@ -36,6 +36,7 @@ type uplink struct {
 	// probes counts those that are unanswered, and wantsProbe asks for one more after them.
 	probes     int
 	wantsProbe bool
+	limit      sendLimit
 	postbag
 }
 

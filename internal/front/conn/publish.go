@@ -62,7 +62,7 @@ func (p *publication) resume(refusal error) {
 
 func (p *publication) send() {
 	c := p.conn
-	p.withdraw = c.relay().Publish(p.Message, func(subscribers int64, err error) { c.Post(func() { p.settle(subscribers, err) }) })
+	p.withdraw = c.relay().Publish(p.Message, p.op.LateAt()-c.Now(), func(subscribers int64, err error) { c.Post(func() { p.settle(subscribers, err) }) })
 }
 
 // giveUp follows a timeout or a hang-up. The client may publish again from then on, so the relay must not go on trying.
