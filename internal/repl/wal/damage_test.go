@@ -21,6 +21,8 @@ import (
 	"lanternfall.example/tallow/internal/proto/replog"
 )
 
+const sectorSize = 512
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
@@ -84,19 +86,51 @@ func TestFlippedBitIsFoundAtRecovery(t *testing.T) {
 	}
 }
 
+// A short write is mended from its copies. A long one has only its last block there, which vouches for the rest.
 func TestFlippedBitInTheLastWriteIsNoTear(t *testing.T) {
-	disk := vfs.NewCrashableMem()
-	l := mustOpen(t, smallOptions(disk))
-	l.write(0, 1, 2, 20)
-	start := l.segments[0].size
-	l.write(0, 3, 3, 100)
-	l.awaitRow()
-	for bit := start * 8; bit < l.segments[0].size*8; bit++ {
-		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
-		eraseCopies(crashed, l.segments[0])
-		flipBit(crashed, l.segments[0], bit/8, bit%8)
-		if _, err := tryOpen(t, smallOptions(crashed)); !errors.Is(err, ErrCorrupt) {
-			t.Fatalf("bit %d of the last write: %v", bit-start*8, err)
+	for size, step := range map[int]int{100: 1, 3 * blockSize: 101} {
+		disk := vfs.NewCrashableMem()
+		l := mustOpen(t, smallOptions(disk))
+		l.write(0, 1, 2, 20)
+		start := l.segments[0].size
+		l.write(0, 3, 3, size)
+		l.awaitRow()
+		for bit := start * 8; bit < l.segments[0].size*8; bit += step {
+			crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+			flipBit(crashed, l.segments[0], bit/8, bit%8)
+			again, err := tryOpen(t, smallOptions(crashed))
+			if errors.Is(err, ErrCorrupt) && size > leastCopy {
+				continue
+			}
+			if err != nil || !reflect.DeepEqual(again.read(0, 3, 1), entry(3, size)) {
+				t.Fatalf("bit %d of a last write of %d bytes cost the entry (error: %v)", bit-start*8, size, err)
+			}
+			again.mustClose()
+		}
+	}
+}
+
+// A reused file holds old values where a torn write did not reach. With the same padding, they differ from it in one byte or bit.
+func TestTornWriteOverLikeBytesIsATear(t *testing.T) {
+	const size = 3 * blockSize
+	for _, last := range []byte{'\n', '"'} {
+		disk := vfs.NewCrashableMem()
+		l := mustOpen(t, smallOptions(disk))
+		l.write(0, 1, 1, 10)
+		l.awaitRow()
+		s, before := l.segments[0], disk.CrashClone(vfs.CrashCloneCfg{})
+		padded := entry(2, 0)
+		padded[0].Payload = append(bytes.Repeat([]byte{' '}, size), last)
+		l.Append(0, 1, padded)
+		l.sync()
+		row := readFile(disk, s.file.name)[:s.size]
+		for reached := sectorSize; reached < len(row); reached += sectorSize {
+			crashed := before.CrashClone(vfs.CrashCloneCfg{})
+			overwrite(crashed, s, 0, slices.Concat(row[:reached], bytes.Repeat([]byte{' '}, s.room-reached)))
+			again, err := tryOpen(t, smallOptions(crashed))
+			if err != nil || !reflect.DeepEqual(again.readAll(0, 1<<20), entry(1, 10)) {
+				t.Fatalf("a write that was torn after %d bytes cost the entry before it (error: %v)", reached, err)
+			}
 		}
 	}
 }

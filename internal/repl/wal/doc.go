@@ -36,8 +36,9 @@
 // remains, it decides what that is:
 //
 //   - A valid fence, copy or checkpoint further on: Damage to synced data. The node sets the log aside.
-//   - One changed bit or byte would explain the checksum: Damage too.
 //   - Anything else: A torn write, which was never acknowledged. Writing goes on from there.
+//
+// The bad record's own bytes are no evidence. Files are reused, so a tear can leave it within one bit of its checksum.
 //
 // A log is sealed after 100 ms of quiet. So damage passes for a tear only if it takes all the copies of a write from the 200 ms
 // before a crash. Those lie side by side. When power fails, a disk may garble any 4 KiB block that it is writing.

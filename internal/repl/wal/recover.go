@@ -97,8 +97,8 @@ func (l *Log) replayChain(chain []*file) (lastData []byte, mends []mend, err err
 			return nil, nil, err
 		}
 		var vouched int
-		var found []mend
 		if !s.ended {
+			var found []mend
 			found, vouched = applyCopies(f, data, s.size)
 			mends = append(mends, found...)
 			if err := l.replaySegment(s, data); err != nil {
@@ -108,9 +108,6 @@ func (l *Log) replayChain(chain []*file) (lastData []byte, mends []mend, err err
 		switch {
 		case s.size < vouched || !s.ended && hasFence(data, f.salt, s.size):
 			return nil, nil, fmt.Errorf("%w: %q has a bad record at offset %d, before synced ones", ErrCorrupt, f.name, s.size)
-		// What a file held before would come near by chance. That is all there is in a spare, or after a row that lags.
-		case !s.ended && s.size > 0 && found == nil && isNearMiss(data, f.salt, s.size):
-			return nil, nil, fmt.Errorf("%w: %q has a flipped bit or byte in the record at offset %d", ErrCorrupt, f.name, s.size)
 		case open && s.size > 0:
 			return nil, nil, fmt.Errorf("%w: a segment before %q is cut short", ErrCorrupt, f.name)
 		case s.size == 0 && f.previous != f.number-1:
