@@ -204,6 +204,7 @@ func (p corePorts) Report(report *control.Report) {
 		p.messenger.hub.NoteProposal(change)
 	}
 	p.output.reports = append(p.output.reports, report)
+	p.peerMarks.Store(new(p.host.PeerMarks()))
 }
 
 func (p corePorts) Send(to clustermap.Member, frame []byte) {

@@ -69,7 +69,8 @@ type Node struct {
 	self       clustermap.Member
 	admitted   clustermap.Stamp // the map of its welcome
 	clusterMap atomic.Pointer[clustermap.Map]
-	updatedAt  atomic.Pointer[time.Time] // when the controllers last spoke
+	updatedAt  atomic.Pointer[time.Time]          // when the controllers last spoke
+	peerMarks  atomic.Pointer[[]control.PeerMark] // as of the last report, for an offer
 
 	allLinks  atomic.Pointer[[]*link] // for use off the core
 	timeSet   chan struct{}           // says that the Host has taken up a new epoch of the time
@@ -203,6 +204,7 @@ func (n *Node) register(ctx context.Context, ended clustermap.Incarnation) (*clu
 	if err := n.checkCurrent(first); err != nil {
 		return nil, err
 	}
+	n.mark.NoteAdmitted()
 	n.countRecoveries(first)
 	return first, errors.Join(n.folder.join(0, first.Level), n.store.RaiseFormat(), n.saved.saveIfVital(saved, first, n.self))
 }
@@ -233,6 +235,7 @@ func (n *Node) start(life context.Context, first *clustermap.Map) error {
 		n.config.Tuning = tuning
 		n.started, n.tickedAt = time.Now(), time.Now()
 		n.updatedAt.Store(new(time.Now()))
+		n.peerMarks.Store(new([]control.PeerMark))
 		n.host = serve.New(serve.Config{Self: n.self, Seed: rand.Uint64(), Tuning: tuning, Ports: serve.Ports{
 			Log: n.log, Machine: n.auditor, Network: ports, Controllers: ports, Clients: ports, Copies: n.copier, Subscribers: n.messenger,
 		}})

@@ -165,7 +165,7 @@ func (n *Node) holdings() func() control.Holdings {
 	})
 	return func() control.Holdings {
 		if m := n.Map(); m != nil {
-			return control.Holdings{Map: m, Running: n.self}
+			return control.Holdings{Map: m, Running: n.self, PeerMarks: *n.peerMarks.Load()}
 		}
 		return atStart
 	}

@@ -60,7 +60,7 @@ type nodeWatch struct {
 	heard        time.Time
 	healthySince time.Time
 	reported     bool // it has sent this leader a report since askedAt
-	restarted    bool // another process has asked to take its place
+	successors   peerWait
 	hungUp       bool
 	ended        bool // its link closed while it was being heard, so not by a timeout
 	stopping     bool
@@ -92,7 +92,7 @@ func NewDirector(state *State, now time.Time) *Director {
 func (d *Director) AskAgain(now time.Time) {
 	d.askedAt = now
 	for i := range d.nodes {
-		d.nodes[i].reported, d.nodes[i].restarted = false, false
+		d.nodes[i].reported, d.nodes[i].successors = false, peerWait{}
 	}
 }
 
@@ -171,7 +171,7 @@ func (d *Director) Hear(now time.Time, report *control.Report) {
 	if report.Stopping && !w.stopping {
 		w.stopping, d.nextReview = true, time.Time{}
 	}
-	w.heard, w.reported, w.hungUp, w.ended = now, true, false, false
+	w.heard, w.reported, w.hungUp, w.ended, w.successors = now, true, false, false, peerWait{}
 	w.level, w.unreached, w.edges = report.Level, report.Unreached, report.Edges
 	w.diskHung, w.monitoring, w.unready, w.passwords = report.DiskHung, report.Monitoring, report.Unready, report.Passwords
 	d.hearLimp(report.From.Node, report.Limp)

@@ -135,6 +135,8 @@ func (s *State) rebuildNodes(base *clustermap.Map, offers []*control.Offer, gap 
 	}
 	s.LastIncarnation += gap
 	holds := []clustermap.Incarnation{s.LastIncarnation}
+	// Another history may have given the same incarnations to other processes.
+	offersOfHistory := slices.DeleteFunc(slices.Clone(offers), func(offer *control.Offer) bool { return !base.History().Contains(offer.Stamp) })
 	for _, node := range m.Nodes {
 		node.Changed = m.Version
 		// The records of the folders are gone, so any whose log has noted a map is taken at its word.
@@ -148,6 +150,10 @@ func (s *State) rebuildNodes(base *clustermap.Map, offers []*control.Offer, gap 
 			}
 			if r := offer.Registration; stoppedAtCreation(base, node, r) && !broken.Rule("R7 a rebuild takes a log that has noted no map for empty") {
 				disk.Earlier = append(disk.Earlier, Run{ID: r.Disk, Until: 1, Holds: slices.Concat(r.Holds, holds)})
+			}
+			// The folder is held to what its peers have heard of it, like one whose record was not lost.
+			if r, reached := offer.Registration, reachedByPeers(node.Member(), offersOfHistory); offer.Running.Node == 0 && r.Disk == node.Disk && r.Durable < reached {
+				disk.Earlier = append(disk.Earlier, Run{ID: r.Disk, Durable: reached, From: 1, Until: m.Version, Holds: slices.Concat(node.Holds, holds)})
 			}
 			if offer.Running == node.Member() && !base.History().Contains(offer.Welcomed) {
 				// Controllers on old folders gave it a number that base gives to another process, so it must start again (R2).

@@ -1,10 +1,14 @@
 package control
 
-import "lanternfall.example/tallow/internal/proto/clustermap"
+import (
+	"slices"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
 
 // Offer is what a node tells controllers that have lost the map, so that they can rebuild it.
 type Offer struct {
-	// Registration is the one with which the process started.
+	// Registration is the one with which the process started. Its PeerMarks also have those heard since.
 	Registration Registration
 	// Running is the process's incarnation, if it has been welcomed.
 	Running clustermap.Member
@@ -48,6 +52,8 @@ type Holdings struct {
 	Running clustermap.Member
 	// Stored lists the partitions that the folder had data of at the start.
 	Stored []clustermap.PartitionID
+	// PeerMarks are those that a running process has heard.
+	PeerMarks []PeerMark
 }
 
 // Offer describes h to controllers whose best map so far is the one that best names.
@@ -66,6 +72,7 @@ func (h Holdings) Offer(registration Registration, best clustermap.Stamp) *Offer
 		}
 		return offer
 	}
+	offer.Registration.PeerMarks = slices.Concat(registration.PeerMarks, h.PeerMarks)
 	if h.Map.Created() {
 		offer.Stamp = h.Map.Stamp()
 	}

@@ -35,7 +35,7 @@ type Places struct {
 type Mark struct {
 	// Found is where the folder's last process left the mark, here or at a path that it moved to, or zero.
 	Found uint64
-	// Exact says that the place in memory had it.
+	// Exact says that the place in memory had it, from a process that had been admitted.
 	Exact bool
 
 	places       Places
@@ -65,7 +65,10 @@ func (p Places) Open(path host.Path, id uint64, logger *slog.Logger) (_ *Mark, e
 		return f
 	}
 	if m.memory, m.disk = open(p.Memory), open(p.Disk); m.memory != nil {
-		m.Exact = m.memory.written != 0
+		m.Exact = m.memory.written != 0 && !m.isUnchecked()
+		if !m.Exact {
+			m.noteUnchecked(logger)
+		}
 		if m.value, err = m.memory.mapValue(); err != nil {
 			return nil, errors.Join(err, m.memory.close(), m.disk.close())
 		}

@@ -35,6 +35,20 @@ func found(t *testing.T, places Places, path host.Path, id uint64) uint64 {
 	return m.Found
 }
 
+func TestMarkIsExactOnlyOnceItsNodeWasAdmitted(t *testing.T) {
+	places := Places{Memory: t.TempDir(), Disk: t.TempDir()}
+	for start, isExact := range []bool{false, false, false, true, true} {
+		m := open(t, places, here, 1)
+		if m.Store(7); m.Exact != isExact {
+			t.Errorf("at start %d, Exact is %v", start, m.Exact)
+		}
+		if start == 2 {
+			m.NoteAdmitted()
+		}
+		check(t, m.Close())
+	}
+}
+
 func TestMarkIsKeptForOneLogAtOnePath(t *testing.T) {
 	places := Places{Memory: t.TempDir(), Disk: t.TempDir()}
 	m := open(t, places, here, 1)

@@ -48,20 +48,41 @@ var forgottenScenarios = []scenario{
 		s.awaitNewestLevel()
 		s.crashControllers()
 		s.pass(time.Second)
-		old := map[*instance]*disk{s.a: s.a.folder.clone(), s.b: s.b.folder.clone()}
-		mend := s.stallDisk(s.c)
-		s.write(20)
-		s.pass(time.Second)
-		for _, inst := range []*instance{s.a, s.b} {
-			s.swapDisk(inst, old[inst])
-			inst.marks = nil
-		}
-		s.startNode(s.a)
-		s.startNode(s.b)
-		s.pass(2 * time.Second)
+		mend := s.rollBackBothHolders()
 		s.startControllers()
 		s.pass(5 * time.Second)
 		mend()
+		s.expectRefusal()
+		s.force()
+	}},
+	{"peer_that_knows_of_a_rollback_is_heard_late_after_a_cut", func(s script) {
+		s.awaitNewestLevel()
+		_, controllers := s.border(s.instances)
+		holders, _ := s.border([]*instance{s.a, s.b})
+		peers, _ := s.border([]*instance{s.c, s.d})
+		mendHolders, mendPeers := s.sever(holders, controllers), s.sever(peers, controllers)
+		s.pass(2 * s.plan.policy.DownAfter)
+		mendDisk := s.rollBackBothHolders()
+		mendHolders()
+		s.pass(3 * time.Second)
+		mendPeers()
+		s.pass(5 * time.Second)
+		mendDisk()
+		s.expectRefusal()
+		s.force()
+	}},
+	{"peer_tells_a_rebuild_of_a_rollback", func(s script) {
+		s.awaitNewestLevel()
+		s.pass(3 * time.Second)
+		s.swapControllerDisks(emptyStore)
+		s.pass(time.Second)
+		mendDisk := s.rollBackBothHolders()
+		s.startControllers()
+		s.awaitRebuild()
+		s.c.node.crash() // which drops the entries that its disk never took
+		mendDisk()
+		s.startNode(s.c)
+		s.pass(10 * time.Second)
 		s.expectRefusal()
 		s.force()
 	}},
@@ -170,6 +191,22 @@ var otherMachineScenarios = []scenario{
 		s.restart(s.c)
 		s.expectRead(last)
 	}},
+}
+
+// rollBackBothHolders takes a and b back, with their marks, to before a write that c has only heard of.
+func (s script) rollBackBothHolders() (mendDiskOfC func()) {
+	old := map[*instance]*disk{s.a: s.a.folder.clone(), s.b: s.b.folder.clone()}
+	mend := s.stallDisk(s.c)
+	s.write(20)
+	s.pass(time.Second)
+	for _, inst := range []*instance{s.a, s.b} {
+		s.swapDisk(inst, old[inst])
+		inst.marks = nil
+	}
+	s.startNode(s.a)
+	s.startNode(s.b)
+	s.pass(2 * time.Second)
+	return mend
 }
 
 func (s script) forgetFewerCopies(disks func(*seat) controller.Stored) {

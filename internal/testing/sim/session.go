@@ -102,7 +102,7 @@ func (n *node) register(from *member, notice *controller.Notice) {
 
 func (n *node) holdings() control.Holdings {
 	if n.host != nil {
-		return control.Holdings{Map: n.clusterMap, Running: n.self}
+		return control.Holdings{Map: n.clusterMap, Running: n.self, PeerMarks: n.host.PeerMarks()}
 	}
 	holdings := control.Holdings{Map: n.disk.saved}
 	for _, p := range n.partitionIDs() {
