@@ -2,6 +2,8 @@
 
 Found by a review. No fence followed the last write before a crash, so a flipped bit in it cut an acknowledged entry off, and the node counted as intact unless the controllers had its mark.
 
+The guess by one bit or byte is gone: it [took some tears for damage](torn-padded-value.md), and the copies below replace it.
+
 **Fix.** A tear lacks whole sectors, so a record that is one bit or one byte from its checksum is damaged. And a log that has been quiet for 100 ms is sealed, with a fence in a new block,
 so that any damage before it shows. That left wider damage to a write in the last 100 ms before a crash.
 
