@@ -33,9 +33,6 @@ type Source struct {
 
 	mayPublish atomic.Pointer[bool]
 
-	searchedPops sync.Once
-	namesPop     bool
-
 	compiling sync.Mutex
 	compiled  [clustermap.NewestLevel - clustermap.Level4 + 1]atomic.Pointer[Compilation]
 

@@ -31,6 +31,7 @@ type admission struct {
 	// lastWrite is the latest entry of a request that writes.
 	lastWrite clustermap.Seq
 	fences    fences
+	poppers   poppers
 	rerun     rerun
 	lookouts  map[string]*lookout // by key
 	// readMetLock says that the read that has just been started must wait after all.
@@ -62,6 +63,8 @@ type pending struct {
 	claim *replica.Claim
 	// followsPush says that a waiter has been woken, perhaps for an entry that is not applied yet.
 	followsPush bool
+	// isOnTrial says that it is logged so, unless it has a PopName by then.
+	isOnTrial bool
 	// wasPutOff says that a provisional pop has failed to join a stack.
 	wasPutOff bool
 	// follows names the open provisional pop that its client has pipelined before it, if it is to be stacked on that.

@@ -33,7 +33,9 @@ func (in *inflight) endExpired(inOutage bool) {
 	if !slices.ContainsFunc(in.writes.Items(), isExpired) && !slices.ContainsFunc(in.reads.Items(), isExpired) {
 		return
 	}
-	isAwaited := func(p pending) bool { return p.Takes && (!p.Impatient.Load() || p.at.Seq <= r.Commit() || !inOutage) }
+	isAwaited := func(p pending) bool {
+		return p.Takes && (!p.Impatient.Load() || p.at.Seq <= r.Commit() || !inOutage || r.host.isPatient(p))
+	}
 	in.giveUpWhere(isAwaited, func(p pending) bool {
 		justLogged := p.Write && !inOutage && r.host.now-p.started < commitWait
 		return isExpired(p) && !justLogged

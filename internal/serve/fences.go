@@ -1,6 +1,8 @@
 package serve
 
 import (
+	"slices"
+
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
@@ -72,6 +74,9 @@ func (a *admission) followsFenced(p *pending) bool {
 	for _, o := range r.inflight.offers {
 		note(fencedEntry{flow: flowKey(o.Request, lockedKey), number: o.Number, pop: o.lock.Attempt})
 	}
+	for _, earlier := range r.unconfirmedPops() {
+		note(earlier.fencedEntry)
+	}
 	if a.gate != nil && a.gate.epoch == r.Epoch() {
 		for _, earlier := range a.gate.fenced {
 			note(earlier)
@@ -85,6 +90,38 @@ func (a *admission) followsFenced(p *pending) bool {
 	}
 	p.follows = last.pop
 	return false
+}
+
+// A releasedPop is one whose reply has left the primary. Its owner may still withdraw it, so what follows it waits for the verdict.
+type releasedPop struct {
+	fencedEntry
+	lock *twophase.Lock
+	turn call.Turn
+}
+
+func (r *partition) noteReleased(o *offer) {
+	entry := fencedEntry{flow: flowKey(o.Request, lockedKey), number: o.Number, pop: o.lock.Attempt}
+	r.lead.released = append(r.unconfirmedPops(), releasedPop{entry, o.lock, o.Turn})
+}
+
+// unconfirmedPops returns the released pops that have no verdict.
+func (r *partition) unconfirmedPops() []releasedPop {
+	l := r.lead
+	if l == nil || len(l.released) == 0 {
+		return nil
+	}
+	records := r.host.Machine.Blocks(r.id)
+	l.released = slices.DeleteFunc(l.released, func(pop releasedPop) bool { return !records.Has(pop.lock) || l.openPop(pop.lock).verdictAt != 0 })
+	return l.released
+}
+
+// refuseBehind precedes an owner's withdrawal of a pop, and holds back what was sent behind that.
+func (r *partition) refuseBehind(lock *twophase.Lock) {
+	for _, pop := range r.unconfirmedPops() {
+		if pop.lock == lock {
+			pop.turn.NoteRefusalIn(r.id, 0)
+		}
+	}
 }
 
 // lowerFences is called for each applied entry. It forgets the fenced entries up to there, and counts a call that needed

@@ -143,6 +143,7 @@ func (r *partition) advanceOffer(o *offer) (mustAnnounce bool) {
 		return true
 	case r.QuorumHasHeard(o.lock.Version):
 		pop.isHeld, pop.isInherited, pop.age = false, false, 0
+		r.noteReleased(o)
 		r.inflight.answerOffer(o)
 	}
 	return false

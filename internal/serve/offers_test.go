@@ -193,7 +193,8 @@ func TestNothingPassesATakeOfItsConnectionThatMayStartAgain(t *testing.T) {
 		p.expectEnded(t)
 		(*accept)()
 	}
-	p.expectEnded(t, take, write)
+	p.expectEnded(t, take)
+	p.expectEnded(t, p.deliver(take), write)
 }
 
 // succeed has the primary die with its offers, and take over again as a replica that has heard what its backup had.

@@ -108,8 +108,12 @@ func payloadToLog(p *pending) []byte {
 		payload = request.Lookup.Inputs.AppendTo(command.WithCounts(payload, request.Lookup.Counts))
 	}
 	if request.PopName != nil {
-		payload = command.NamePop(payload, request.PopName, p.follows)
-	} else if after := p.Call.PassesAfter; after != 0 {
+		return command.NamePop(payload, request.PopName, p.follows)
+	}
+	if p.isOnTrial {
+		payload = command.PutOnTrial(payload)
+	}
+	if after := p.Call.PassesAfter; after != 0 {
 		payload = command.RunAhead(payload, after)
 	}
 	return payload

@@ -50,6 +50,7 @@ type leader struct {
 	pops map[*twophase.Lock]*openPop
 	// lastWithdrawal is the latest entry by which it has withdrawn one of those.
 	lastWithdrawal clustermap.Seq
+	released       []releasedPop
 	// deliveredAt is when an owner last confirmed one.
 	deliveredAt time.Duration
 	// inheritance is set while cuts wait to learn which pops it inherits.

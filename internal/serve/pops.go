@@ -19,13 +19,17 @@ import (
 // longestDoubt is how long a patient request waits to learn the fate of its entry.
 const longestDoubt = 5 * time.Minute
 
-// judgePop makes a prepared pop final if the replicas could not lock for it.
+// judgePop makes a prepared pop final if the replicas could not lock for it, and a script provisional if it is likely to pop.
 func (a *admission) judgePop(p *pending) {
 	r := a.replica
-	if p.PopName != nil && (len(p.Payload) > twophase.MaxPopBytes ||
-		r.host.Machine.ReplyBytes(r.id, p.Call) > twophase.MaxVoteBytes) {
-		p.PopName = nil
+	switch {
+	case p.PopName == nil && p.TrialName == nil:
+	case len(p.Payload) > twophase.MaxPopBytes || r.host.Machine.ReplyBytes(r.id, p.Call) > twophase.MaxVoteBytes:
+		p.PopName, p.TrialName = nil, nil
+	case p.PopName == nil && a.isLikelyToPop(p.Call):
+		p.PopName = p.TrialName
 	}
+	p.isOnTrial = p.TrialName != nil && r.LoggedLevel() >= clustermap.Level7
 }
 
 // stackLimit returns how many provisional pops may hold a key, with this one as the last.
@@ -136,11 +140,14 @@ func mayRemove(c *call.Call) bool {
 }
 
 // isPatient reports whether a logged write is kept until its fate is known, although its time is over.
-func (h *Host) isPatient(p pending) bool { return h.canWait(p) && !p.Impatient.Load() }
+// A pop that is final always is, since UNKNOWN could not withdraw it.
+func (h *Host) isPatient(p pending) bool {
+	return h.canWait(p) && (!p.Impatient.Load() || p.Removes && p.PopName == nil)
+}
 
 // canWait reports whether a logged write may have removed data for a client that is still there, and can't ask for it again.
 func (h *Host) canWait(p pending) bool {
-	return p.Removes && !p.Abandoned.Load() && h.now-p.started < longestDoubt
+	return (p.Removes || p.MayPop) && !p.Abandoned.Load() && h.now-p.started < longestDoubt
 }
 
 // isInMovingLine reports whether a flow's first request is a pop that waits for others, which are being delivered.

@@ -46,6 +46,9 @@ func (r *partition) run(c *runningCall) (ended bool) {
 	if err == nil && c.Request != nil && c.Reply.Inquiry != nil && (c.entry != nil || r.lead != nil) {
 		r.admission.inquire(c, progress)
 	}
+	if err == nil && c.Request != nil && c.entry != nil {
+		r.admission.noteConduct(c)
+	}
 	switch {
 	case err != nil:
 		r.failEntry(c, err)

@@ -85,7 +85,9 @@ func (r *partition) precedeVerdict(verdict *twophase.Step) {
 	if verdict.Commit && !pop.isHeld {
 		r.noteDelivered(lock)
 	}
-	pop.isDropped = !verdict.Commit && !pop.isDelivered
+	if pop.isDropped = !verdict.Commit && !pop.isDelivered; pop.isDropped {
+		r.refuseBehind(lock)
+	}
 	pop.verdictAt = r.End().Seq + 1
 }
 

@@ -195,7 +195,7 @@ func (q *partitionQueue) dropCancelled(now instant) {
 }
 
 func (q *partitionQueue) dropCancelledRequest(r *request, now instant) {
-	if r.mayBeRepeatedBlindly() && r.pop == nil && q.cancelOverdue(r, now) { // if its node refuses it, a resend may run
+	if r.mayBeRepeatedBlindly() && !r.pop.isSure() && q.cancelOverdue(r, now) { // if its node refuses it, a resend may run
 		q.abortFrom(r, errOutOfTurn, false)
 	} else {
 		q.endCancelled(r, now)

@@ -24,11 +24,11 @@ type openPops struct {
 
 // needsOwnID reports whether a request gets an ID even under NoRequestIDs.
 func (c *Client) needsOwnID(r *request) bool {
-	return r.taking.IsRevocable() && !c.options.RedisCluster
+	return r.taking.MayRemove() && !c.options.RedisCluster
 }
 
 func (r *request) isOpenPop() bool {
-	return r.idKind == ownID && r.mode != forwarded && !r.neverWaits && r.taking.IsRevocable()
+	return r.idKind == ownID && r.mode != forwarded && !r.neverWaits && r.taking.MayRemove()
 }
 
 // endCancelled ends a request whose context has ended. A pop that may have run is resolved first, which may take one more Timeout.

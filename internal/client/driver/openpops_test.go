@@ -7,14 +7,17 @@ import (
 )
 
 func TestPopThatWasSentOutlastsItsContext(t *testing.T) {
-	for _, noIDs := range []bool{false, true} {
+	for _, scene := range []struct {
+		line  string
+		noIDs bool
+	}{{"LPOP k", false}, {"LPOP k", true}, {"EVAL k 1 k", false}, {"FCALL k 1 k", true}} {
 		for _, hasRun := range []bool{false, true} {
 			f := newFakeCluster(t)
-			node, c := f.nodes[0], f.client(Options{QuietAfter: longestRun, NoRequestIDs: noIDs})
+			node, c := f.nodes[0], f.client(Options{QuietAfter: longestRun, NoRequestIDs: scene.noIDs})
 			ctx, cancel := context.WithCancel(t.Context())
 			popped := make(outcome, 1)
-			go func() { popped.Receive(c.Do(ctx, "LPOP", "k")) }()
-			pop := node.expect("LPOP k")
+			go func() { popped.Receive(c.Do(ctx, strings.Fields(scene.line))) }()
+			pop := node.expect(scene.line)
 			cancel()
 			fence := node.expectFence(pop)
 			if !hasRun {

@@ -16,6 +16,10 @@ import (
 type ProvisionalPop struct {
 	// Provisional says that the gateway will call [Client.Conclude].
 	Provisional bool
+	// MayPop says that only its run will tell. It is cancelled as any other plain write is.
+	MayPop bool
+	// IsAccepted is set once a node has offered its reply, so that it waits for a verdict.
+	IsAccepted bool
 	// Impatient is set once that client can't be kept waiting. Until then, a provisional pop in doubt is asked for beyond its timeout.
 	Impatient *atomic.Bool
 
@@ -41,6 +45,9 @@ func (t *ProvisionalPop) name(key, id []byte) []byte {
 
 func (t *ProvisionalPop) isProvisional() bool { return t != nil && t.Provisional }
 
+// isSure reports whether there is a pop, whatever its run does.
+func (t *ProvisionalPop) isSure() bool { return t != nil && !t.MayPop }
+
 // isPatient reports whether the pop is asked for beyond its timeout. A final one is, since UNKNOWN could not withdraw it.
 func (t *ProvisionalPop) isPatient() bool { return t != nil && (!t.Provisional || !t.Impatient.Load()) }
 
@@ -51,7 +58,9 @@ func (c *conn) accept(tag int) {
 	c.releasesUntil = c.heard + lately
 	word := "CANCEL"
 	if r := c.owed.at(tag).request; r != nil {
-		word, r.replyOffered = "ACCEPT", true
+		if word, r.replyOffered = "ACCEPT", true; r.pop != nil {
+			r.pop.IsAccepted = true
+		}
 	}
 	c.ask(resp.AppendCommand(nil, "TALLOW", word, strconv.Itoa(tag)), ignoreReply)
 }

@@ -23,8 +23,10 @@ type deadlineWatch struct {
 	// among is set within AmongShares.
 	among *twophase.Lock
 	// See ExpectOnly.
-	expected                   *twophase.Lock
-	hasStrayed, hasReadVersion bool
+	expected       *twophase.Lock
+	hasReadVersion bool
+	strays         map[string]bool
+	strayBytes     int
 }
 
 func (w *deadlineWatch) note(unixMilli int64) {

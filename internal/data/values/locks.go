@@ -64,7 +64,7 @@ func (s *Store) AdmitsLock(size, limit int) bool {
 		*b = lockBytes{}
 		for _, blocks := range s.AllBlocks() {
 			for _, lock := range blocks.Locks() {
-				b.counted += len(lock.Payload) + besidesPayload
+				b.counted += lock.Bytes() + besidesPayload
 			}
 		}
 	}
@@ -160,11 +160,31 @@ func (tx *Tx) UnderLock(lock *twophase.Lock, work func()) {
 
 // ExpectOnly has the Tx note whether it uses a key that a lock lacks, from now on.
 func (tx *Tx) ExpectOnly(lock *twophase.Lock) {
-	tx.watch.expected, tx.watch.hasStrayed, tx.watch.hasReadVersion = lock, false, false
+	w := &tx.watch
+	w.expected, w.strays, w.strayBytes, w.hasReadVersion = lock, nil, 0, false
 }
 
-// HasStrayed reports whether it has.
-func (tx *Tx) HasStrayed() bool { return tx.watch.hasStrayed }
+// bytesPerStray is what a lock needs for a key beside its name.
+const bytesPerStray = 64
+
+func (w *deadlineWatch) noteStray(name []byte) {
+	if w.strayBytes > twophase.MaxPopBytes || w.strays[string(name)] {
+		return
+	}
+	if w.strays == nil {
+		w.strays = map[string]bool{}
+	}
+	w.strays[string(name)] = true
+	w.strayBytes += len(name) + bytesPerStray
+}
+
+// Strays returns those keys in no order, and whether they are few enough for a pop's lock.
+func (tx *Tx) Strays() (names [][]byte, fit bool) {
+	for name := range tx.watch.strays {
+		names = append(names, []byte(name))
+	}
+	return names, tx.watch.strayBytes <= twophase.MaxPopBytes
+}
 
 // HasReadVersion reports whether it has been asked for a key's version since then.
 func (tx *Tx) HasReadVersion() bool { return tx.watch.hasReadVersion }

@@ -348,7 +348,7 @@ func (tx *Tx) keep(key []byte) []byte {
 func (tx *Tx) Key(name []byte) *Key {
 	tx.Step(1)
 	if w := &tx.watch; w.expected != nil && !w.expected.Covers(name) {
-		w.hasStrayed = true
+		w.noteStray(name)
 	}
 	count := len(tx.keys)
 	for _, k := range tx.keys[:min(count, searchedKeys)] {

@@ -15,12 +15,19 @@ const errConflict command.Error = "CONFLICT the key is not at the version that I
 
 // executeInGrant is execute for an entry. It sets overGrant, and leaves no output, if the grant does not cover the call.
 func (x *execution) executeInGrant(c *call.Call) (settled bool) {
-	if c.PopName != nil {
+	switch {
+	case c.PopName != nil:
+		x.conduct.isWatched = !hasSurePop(c)
 		settled = x.executeProvisionally(c)
-	} else {
+	case c.IsOnTrial:
+		x.conduct.isWatched = true
+		settled = x.executeOnTrial(c)
+	default:
+		x.conduct.isWatched = c.RunsScripts() && x.reply != nil && x.scope.Level() < sinceRunsTellPops // only to report it
 		settled = x.execute(c)
+		x.reportConduct()
 	}
-	if x.lacksAnswers || x.metLock && x.scope.Level() >= sinceLockSkipsGrant {
+	if x.lacksAnswers || x.isTakenBack || x.metLock && x.scope.Level() >= sinceLockSkipsGrant {
 		return false
 	}
 	if x.metLimit {
@@ -122,10 +129,17 @@ func (x *execution) dispatch(cmd *command.Command) {
 func (x *execution) dispatchUntraced(cmd *command.Command) {
 	x.scope.Seed++
 	x.tx.Step(1)
-	if cmd.Spec.Is(command.RunsScript) {
+	switch {
+	case cmd.Spec.Is(command.RunsScript):
 		x.runScript(cmd)
-		return
+	case x.conduct.isWatched:
+		x.dispatchWatched(cmd)
+	default:
+		x.runCommand(cmd)
 	}
+}
+
+func (x *execution) runCommand(cmd *command.Command) {
 	writes := cmd.Spec.Is(command.Write) && cmd.Spec != command.FlushIDs
 	if cmd.KeyCount() > 1 && (writes || x.out.Mode != handler.Muted) {
 		x.openKeys(cmd)

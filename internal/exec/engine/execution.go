@@ -53,8 +53,11 @@ type task struct {
 	tx     *values.Tx // nil unless it is open
 
 	needsLog, overGrant, stopped, metLock, metLimit, mistimed, lacksAnswers, lacksScript bool
-	// isProvisional says that the call has taken a lock in place of running, and scriptHasPopped that a script of it has removed what it read.
+	// isProvisional says that the call has taken a lock in place of running, and scriptHasPopped is for isRevocableAtLevel6.
 	isProvisional, scriptHasPopped bool
+	// isTakenBack says that it was on trial, and has popped.
+	isTakenBack bool
+	conduct     conduct
 	// rehearsing is the entry's call, while that of a lock stands in for it.
 	rehearsing *call.Call
 	// finishing is the lock that a Finish ends.

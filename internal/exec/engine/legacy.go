@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"bytes"
 	"slices"
 
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
@@ -76,6 +79,8 @@ const (
 	sinceOnlyStoredRepliesCount = clustermap.Level7
 	// A kept ID remembers that a function was not found, and in a block that a script was not.
 	sinceReceiptsAwaitScripts = clustermap.Level7
+	// See isRevocableAtLevel6. No script is put on trial.
+	sinceRunsTellPops = clustermap.Level7
 )
 
 // noteLevelsLeft carries over what a partition has noted about its old levels into its next settings, and adds to that as it leaves one.
@@ -96,6 +101,21 @@ func (x *execution) confirmStop() {
 	if x.overGrant && x.tx.Settings().DiskGrant.StoppedAt == 0 {
 		x.overGrant, x.metLock = false, x.reply != nil
 	}
+}
+
+// isRevocableAtLevel6 goes by the reply alone, since the primary has judged the call by its text. A call with inputs is final, and so is a GETSET that finds nothing.
+func (x *execution) isRevocableAtLevel6() bool {
+	c, reply := x.call, x.out.Body
+	hasData := !resp.IsNull(reply) && !resp.IsError(reply) && (x.scriptHasPopped || !resp.IsInt(reply))
+	if hasData && !c.IsBlock && x.scope.Level() >= clustermap.Level6 {
+		hasData = !bytes.Equal(reply, c.Commands[0].ReplyIfAbsent())
+	}
+	return hasData && c.Inputs == nil && x.fitsLock()
+}
+
+// popsAtLevel6 takes any word GET among the options of SET for that option.
+func popsAtLevel6(cmd *command.Command) bool {
+	return cmd.Pops() || cmd.Spec.Is(command.OptionReturnsData) && cmd.Takes()
 }
 
 // stackAtLevel5 is stack for the entries of release 0.4, in which a whole stack of provisional pops runs at the time of its first.

@@ -43,7 +43,9 @@ func (x *execution) executeProvisionally(c *call.Call) (settled bool) {
 	default:
 		settled = x.stack(under, lock)
 	}
-	if settled && c.Inputs == nil && x.isRevocable() {
+	x.reportConduct()
+	if strays, fit := x.tx.Strays(); settled && fit && x.isRevocable(len(strays) > 0) {
+		lock = lock.WithUndeclared(strays)
 		if blocks.Admits(lock) {
 			if runsScript(c) {
 				lock.Work += scriptStartWork
@@ -79,14 +81,20 @@ func (x *execution) stack(under []*twophase.Lock, lock *twophase.Lock) (isSure b
 	return isSure && (firstExpiry == 0 || firstExpiry > lock.Time())
 }
 
-// isRevocable follows the run of a pop, and reports whether it has returned data, and done only what its lock holds back.
-func (x *execution) isRevocable() bool {
-	reply := x.out.Body
-	hasData := !resp.IsNull(reply) && !resp.IsError(reply) && (x.scriptHasPopped || !resp.IsInt(reply))
-	if c := x.call; hasData && !c.IsBlock && x.scope.Level() >= clustermap.Level6 { // ZPOPMIN answers an empty array, not a null
-		hasData = !bytes.Equal(reply, c.Commands[0].ReplyIfAbsent())
+// isRevocable follows the run of a pop, and reports whether it has taken something, and done only what a lock can hold back.
+func (x *execution) isRevocable(hasStrayed bool) bool {
+	switch c := x.call; {
+	case x.scope.Level() < sinceRunsTellPops:
+		return !hasStrayed && x.isRevocableAtLevel6()
+	case !x.fitsLock() || resp.IsError(x.out.Body):
+		return false
+	case x.conduct.isWatched:
+		return x.returnsRemoved()
+	case c.IsBlock:
+		return !resp.IsNull(x.out.Body)
+	default: // ZPOPMIN answers an empty array, not a null
+		return c.Commands[0].Replaces() || !resp.IsNull(x.out.Body) && !bytes.Equal(x.out.Body, c.Commands[0].ReplyIfAbsent())
 	}
-	return hasData && len(reply) <= twophase.MaxVoteBytes && !x.tx.HasStrayed() && !x.tx.HasPublished()
 }
 
 // rehearse leaves the reply that a pop will have after those under it, and returns the work of its own run. It must be rolled back.
@@ -106,7 +114,7 @@ func (x *execution) rehearse(under []*twophase.Lock, lock *twophase.Lock) (work 
 		x.call.Reset(pop.Payload)
 		adoptShare(x.call, pop)
 		before := x.tx.Work()
-		if x.scriptHasPopped = false; left < 0 || !x.executeUnder(pop) {
+		if x.scriptHasPopped, x.conduct = false, (conduct{isWatched: x.conduct.isWatched}); left < 0 || !x.executeUnder(pop) {
 			return 0, false
 		}
 		work = x.tx.Work() - before

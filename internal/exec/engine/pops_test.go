@@ -191,8 +191,8 @@ func TestWithdrawalDropsTheTakesOverItAndLeavesTheirIDsUnused(t *testing.T) {
 	n.expectSameOnBackup()
 }
 
-// Its Finish could not run it again, and the job would be delivered twice.
-func TestTakeThatUsesAKeyWhichItDoesNotNameIsFinal(t *testing.T) {
+// Its Finish must be able to run it again, or the job would be delivered twice.
+func TestTakeThatUsesAKeyWhichItDoesNotNameRunsOnce(t *testing.T) {
 	for _, stray := range []string{"EVAL return(redis.call('incr','{q}n')) 1 q", "SORT q BY {q}*"} {
 		n := newSteppingNode(t)
 		n.take(nil, "RPUSH q 1 2")

@@ -186,7 +186,7 @@ func (h *scriptHost) Call(cmd *command.Command) []byte {
 		x.out.Error(refusal)
 	} else {
 		x.habits.note(h.outer, cmd)
-		x.scriptHasPopped = x.scriptHasPopped || cmd.IsRevocable()
+		x.scriptHasPopped = x.scriptHasPopped || popsAtLevel6(cmd)
 		x.dispatch(cmd)
 	}
 	if x.out.OverLimit() {

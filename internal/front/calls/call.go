@@ -37,8 +37,9 @@ type Call struct {
 	Waiter interface{ IsStale(now time.Duration) bool }
 	// Claim is [pipeline.Owner.Claim] for a spread block.
 	Claim func(isClear, isAwaited bool) pipeline.Claim
-	// Verdict is set by a handler that makes the call a provisional pop, as Provisional asks.
-	Verdict func(delivered bool)
+	// NeedsVerdict asks the handler to make the call a provisional pop, if it pops, and to set Verdict.
+	NeedsVerdict bool
+	Verdict      func(delivered bool)
 	// HasLocked, unless it is nil, says whether a pop that has its reply waits for a verdict. A final one does not.
 	HasLocked *bool
 	// lastVerdict takes the place of Verdict from when the pop has its reply until that is sent.
@@ -51,6 +52,8 @@ type Call struct {
 	Resent    bool
 	PageBytes int
 
+	script    uint64        // see [command.Command.ScriptHash]
+	replaces  bool          // see [command.Command.Replaces]
 	spec      *command.Spec // until it has been counted
 	sender    string        // see survey.Sender
 	protocol  resp.Protocol
@@ -77,6 +80,7 @@ const (
 	stuck                          // in its link's stuck load
 	cameInPieces                   // in repliesInPieces
 	invalid                        // it was refused as it was read
+	countedPop                     // in its line's openPops
 	isPiece                        // its reply continues one that has begun
 )
 
@@ -298,7 +302,7 @@ func (op *Call) RefusalText() string {
 func (op *Call) conclude() {
 	ln := op.line
 	ln.Touch()
-	if op.Removes {
+	if op.Removes || op.MayPop {
 		op.judgePop()
 	}
 	op.settle()

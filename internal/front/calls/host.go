@@ -26,6 +26,7 @@ type Host struct {
 	Parked, Ending atomic.Int64
 
 	atCopies copyLoad
+	poppers  poppers
 }
 
 // Limits are those of conn.Config.

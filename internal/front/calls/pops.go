@@ -1,6 +1,8 @@
 package calls
 
 import (
+	"sync/atomic"
+
 	"github.com/cespare/xxhash/v2"
 
 	"lanternfall.example/tallow/internal/front/pipeline"
@@ -34,21 +36,49 @@ type openPops struct {
 	leaving []func(delivered bool)
 }
 
-// NotePop is told of a command or block that is being dispatched, and that [command.Taking.IsRevocable]. parsed is nil for a block.
+// poppers remembers the scripts that have popped lately, by their hashes. Their next calls wait their turn in a pipeline, as
+// any pop does. Other scripts don't, since that would take a commit for each. If one of those pops, its key stays locked until its reply is sent.
+type poppers [256]atomic.Uint64
+
+func (p *poppers) placeOf(script uint64) *atomic.Uint64 { return &p[script>>1%uint64(len(p))] }
+
+// NotePop is told of a command that is being dispatched, unless that is no pop.
 func (op *Call) NotePop(parsed *command.Command) {
+	kind, alike := parsed.PopKind(), uint64(0)
+	switch {
+	case kind == command.MayPop:
+		op.script = parsed.ScriptHash()
+		alike = xxhash.Sum64(parsed.Key) ^ op.script
+	case !op.Is(pipeline.ReturnsData): // it pops one element, which no limit refuses
+		alike = xxhash.Sum64(parsed.Key) ^ xxhash.Sum64String(parsed.Spec.Name)
+	}
+	op.replaces = parsed.Replaces()
+	op.notePop(kind, alike)
+}
+
+// NoteBlockPop is NotePop for a block.
+func (op *Call) NoteBlockPop(block *command.Block) {
+	op.script = block.ScriptHash()
+	op.notePop(block.PopKind(), 0)
+}
+
+func (op *Call) notePop(kind command.PopKind, alike uint64) {
 	ln, pops := op.line, &op.line.pops
 	if !op.Is(pipeline.PlainWrite) || ln.Tagged() {
 		return
 	}
-	if parsed != nil && !op.Is(pipeline.ReturnsData) { // it pops one element, which no limit refuses
-		op.Alike = xxhash.Sum64(parsed.Key) ^ xxhash.Sum64String(parsed.Spec.Name)
+	op.Removes, op.MayPop = kind == command.SurePop, kind != command.SurePop
+	op.Impatient.Store(ln.pipe.IsImpatient())
+	if kind == command.MayPop && ln.worker.host.poppers.placeOf(op.script).Load() != op.script {
+		op.NeedsVerdict = true
+		return
 	}
-	if op.Alike == 0 || op.Alike != pops.alike || op.Number != pops.last+1 {
+	if alike == 0 || alike != pops.alike || op.Number != pops.last+1 {
 		pops.repeats = 0
 	}
-	op.Removes, op.Provisional = true, pops.count < mostProvisional || pops.repeats >= pops.count
-	op.Impatient.Store(ln.pipe.IsImpatient())
-	pops.count, pops.repeats, pops.last, pops.alike = pops.count+1, pops.repeats+1, op.Number, op.Alike
+	op.Provisional = pops.count < mostProvisional || pops.repeats >= pops.count
+	op.NeedsVerdict, op.Alike, op.notes = op.Provisional, alike, op.notes|countedPop
+	pops.count, pops.repeats, pops.last, pops.alike = pops.count+1, pops.repeats+1, op.Number, alike
 }
 
 // noteTaken is told of each call that has its final reply.
@@ -61,18 +91,21 @@ func (op *Call) noteTaken() {
 // judgePop is told of such a call as soon as it has its reply, so that a withdrawal holds back what was sent behind it.
 func (op *Call) judgePop() {
 	ln, verdict := op.line, op.Verdict
-	op.Removes, op.Verdict = false, nil
-	ln.pops.count--
+	if op.Removes, op.MayPop, op.Verdict = false, false, nil; op.has(countedPop) {
+		ln.pops.count--
+	}
 	switch {
 	case verdict == nil:
 	case op.refusal() == command.InDoubt:
 		verdict(false)
-	case op.isError(), op.isNull(), op.HasLocked != nil && !*op.HasLocked: // it has locked nothing
+	case op.isError(), op.isNull() && !op.replaces, op.HasLocked != nil && !*op.HasLocked: // it has locked nothing
 	case op.lacksReceiver():
 		op.withdraw(verdict)
 	default:
 		op.lastVerdict = verdict
-		ln.pops.unsent++
+		if ln.pops.unsent++; op.script != 0 {
+			ln.worker.host.poppers.placeOf(op.script).Store(op.script)
+		}
 	}
 }
 

@@ -50,7 +50,7 @@ func (c *Conn) describe(op *Call, parsed *command.Command) {
 	if spec.Is(command.ReturnsRange) {
 		op.PageBytes = parsed.MostPageBytes()
 	}
-	if op.Takes && parsed.IsRevocable() && (!parsed.NamesPop || !parsed.SpansSlots()) {
+	if op.Takes && (parsed.Pops() || parsed.PopKind() == command.MayPop && !parsed.SpansSlots()) {
 		op.NotePop(parsed)
 	}
 }
@@ -63,8 +63,8 @@ func (c *Conn) describeBlock(op *Call, block *command.Block) {
 	traits := writeTraits(block.Writes(), block.HasRequestID(), !op.Takes || block.Updates()) |
 		traitIf(block.MayOutgrow(), pipeline.ReturnsData) | traitIf(block.MayBreakOff(), pipeline.Range) | traitIf(publishes, pipeline.Publisher)
 	c.pipe.Describe(&op.Command, traits, block.Staging(), key)
-	if block.IsRevocable() {
-		op.NotePop(nil)
+	if kind := block.PopKind(); kind > command.MayPop || kind == command.MayPop && !block.SpansSlots() {
+		op.NoteBlockPop(block)
 	}
 }
 

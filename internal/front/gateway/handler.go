@@ -182,14 +182,17 @@ func (h *handler) limitStart(stream driver.Caller, op *conn.Call) driver.Caller 
 	return stream.LateIn(op.LateAt() - h.conn.Now())
 }
 
-// popOf returns nil unless a call removes data for a client without a request ID.
+// popOf returns nil unless a call may remove data for a client without a request ID.
 func (h *handler) popOf(op *conn.Call) *driver.ProvisionalPop {
-	if !op.Removes {
+	if !op.Removes && !op.NeedsVerdict && (!op.MayPop || op.Is(pipeline.PlainUpdate)) {
 		return nil
 	}
-	pop, client := &driver.ProvisionalPop{Provisional: op.Provisional, Impatient: &op.Impatient}, h.client
-	if op.Provisional {
+	pop, client := &driver.ProvisionalPop{Provisional: op.NeedsVerdict, MayPop: op.MayPop, Impatient: &op.Impatient}, h.client
+	if op.NeedsVerdict {
 		op.Verdict = func(delivered bool) { client.Conclude(pop, delivered) }
+	}
+	if !op.Is(pipeline.Blocking) { // the link of those accepts every offer by itself
+		op.HasLocked = &pop.IsAccepted
 	}
 	return pop
 }

@@ -116,7 +116,6 @@ func (l *Library) Ready(cmd *command.Command, use Use, found *Finding) (wait fun
 		cmd.RunScriptAt(found.key, found.seed)
 	}
 	cmd.ScriptMayPublish = found.source != nil && cmd.IsWritingScript() && !use.Shared && found.source.MayPublish()
-	cmd.NamesPop = found.source != nil && cmd.IsWritingScript() && found.source.NamesPop()
 	switch {
 	case found.source == nil: // the partition may still have the reply to an earlier attempt
 	case !cmd.Spec.Is(command.NamesScript) && cmd.RequestID != nil && !use.InBlock && (use.Resent || !cmd.IsWritingScript()):

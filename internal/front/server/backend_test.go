@@ -199,7 +199,9 @@ func (b *fakeBackend) serve(request *call.Request) {
 	}
 	request.Outcome = call.Done
 	if request.PopOwner != nil {
-		request.PopOwner.HasLocked = b.onVerdict != nil
+		if request.PopOwner.HasLocked = b.onVerdict != nil; request.TrialName != nil {
+			request.PopName = request.TrialName
+		}
 	}
 	reply := &request.Reply
 	if err := b.call.Decode(request.Payload); err != nil || b.call.Writes != request.Write {

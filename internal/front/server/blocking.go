@@ -24,8 +24,8 @@ func (h *handler) runBlocking(op *conn.Call, parsed *command.Command) {
 
 func (h *handler) park(op *conn.Call, parsed *command.Command, wait *call.Wait, timeout time.Duration) {
 	if h.routeToKey(op, parsed.Key) && op.ParkAtCore(parsed, wait, timeout) {
-		if wait.Mode != call.WaitToPeek && parsed.IsRevocable() {
-			h.namePop(op, parsed.RequestID)
+		if wait.Mode != call.WaitToPeek {
+			h.namePop(op, parsed.PopKind(), parsed.RequestID)
 		}
 		op.SubmitCommand(parsed)
 	}
@@ -45,7 +45,7 @@ func (h *handler) parkForRound(op *conn.Call, whole *command.Command) {
 		op.Refuse(command.ErrNotInteger.Error())
 	case !parsed.Spec.Is(command.Blocks), mode != call.WaitOneRound && mode != call.WaitToPeek:
 		op.Refuse("ERR TALLOW PARK needs POP or PEEK, two times and a blocking command")
-	case mode == call.WaitOneRound && parsed.Writes() && !parsed.IsRevocable() && h.isPastStart():
+	case mode == call.WaitOneRound && parsed.Writes() && !parsed.Pops() && h.isPastStart():
 		op.Refuse(call.ErrLate.Error())
 	case h.mayRelay() && h.relays(parsed.Key):
 		h.relay(op).Run(op, whole)

@@ -71,8 +71,8 @@ func (h *handler) Run(op *conn.Call, parsed *command.Command) {
 	case h.conn.MayPark(parsed):
 		h.runBlocking(op, parsed)
 	case parsed.HasKey && h.routeToKey(op, parsed.Key), !parsed.HasKey && h.routeAnywhere(op):
-		if op.Takes && parsed.IsRevocable() {
-			h.namePop(op, parsed.RequestID)
+		if op.Takes {
+			h.namePop(op, parsed.PopKind(), parsed.RequestID)
 		}
 		op.SubmitCommand(parsed)
 	}
@@ -149,9 +149,7 @@ func (h *handler) RunBlock(op *conn.Call, block *command.Block) {
 		if !isWatched {
 			h.conn.WithholdBlockReplies(op)
 		}
-		if block.IsRevocable() {
-			h.namePop(op, block.RequestID())
-		}
+		h.namePop(op, block.PopKind(), block.RequestID())
 		op.SubmitBlock(block)
 	}
 }

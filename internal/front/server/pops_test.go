@@ -101,3 +101,19 @@ func TestPopIsConfirmedOnlyOnceItsReplyIsWritten(t *testing.T) {
 		t.Error("the pop was withdrawn")
 	}
 }
+
+// Nobody knew that the script would pop, so it has not waited for its turn.
+func TestScriptThatPopsIsWithdrawnIfItsClientLeavesWhileItsReplyWaits(t *testing.T) {
+	backend, verdicts := newFakeBackend(), make(chan bool, 1)
+	backend.onVerdict = func(delivered bool) { verdicts <- delivered }
+	f := start(t, variants[0], conn.Config{}, backend)
+	f.backend.lead("a", true)
+	f.backend.lead("c", true)
+	release := f.backend.hold("a")
+	c := f.sendBeforeMarker("GET a", "EVAL return 1 c")
+	f.dial().converse("GET marker", `"1"`)
+	must(t, c.Close())
+	if release(); <-verdicts {
+		t.Error("the pop was confirmed")
+	}
+}

@@ -23,6 +23,8 @@ type Request struct {
 	// Removes says that the data is then nowhere else, and that the client has no request ID by which to ask again.
 	// Such a write ends as Unknown only if it is Impatient or Abandoned, or after minutes.
 	Removes bool
+	// MayPop stands in for Removes if only the call's run can tell. Its client's hang-up cancels it no sooner than any other write.
+	MayPop bool
 	// Behind says that earlier requests of the same connection are unanswered, so
 	// this one must not overtake them.
 	Behind bool
@@ -42,7 +44,9 @@ type Request struct {
 	Call *Call
 	// PopName, if set, names the request as a provisional pop, which needs a verdict. The core clears it if it makes the request final.
 	PopName []byte
-	// PopOwner is set along with PopName, and stays.
+	// TrialName is set in its place for a script. The core makes it the PopName if the script pops, or is likely to.
+	TrialName []byte
+	// PopOwner is set along with either, and stays.
 	PopOwner *PopOwner
 	// Wait is nil unless the request may be parked.
 	Wait *Wait
@@ -174,6 +178,8 @@ type Reply struct {
 	WaitsAgain bool
 	// PutOff says that a fenced call has done nothing. It must wait for the answers to its Inquiry, or for the verdicts on the pops before it.
 	PutOff bool
+	// Conduct is that of the call's scripts.
+	Conduct Conduct
 	// MetLimit says that this is a script's refusal, which its connection's later requests must not pass.
 	MetLimit bool
 	// Sequel is set for a blocking read that has found nothing. It is the payload that finds what is added from then on.
@@ -183,6 +189,18 @@ type Reply struct {
 	// passed says that it has gone on without memory, as one at a time may.
 	passed bool
 }
+
+// Conduct is what a run of a script shows of whether its next will pop.
+type Conduct uint8
+
+const (
+	// Idle has written nothing but by pops that found nothing.
+	Idle Conduct = iota
+	// Updated has written, and returns nothing that it has removed.
+	Updated
+	// Popped returns what it has removed.
+	Popped
+)
 
 // Bytes is the memory that the reply takes.
 func (reply *Reply) Bytes() int { return len(reply.Body) + reply.Held }

@@ -34,6 +34,7 @@ type Block struct {
 	count                 int
 	decoded               int
 	taking                Taking
+	scriptHash            uint64
 	staging               Staging
 	publishes, mayPublish bool
 	// hasRange says that a command is marked ReturnsRange, and namesKey that one has a key, which a request ID needs.
@@ -83,8 +84,10 @@ func (b *Block) Add(c Command) error {
 		b.keptKey = append([]byte{}, c.Key...)
 	}
 	b.namesKey = b.namesKey || c.HasKey
-	b.updates = b.updates || c.NamesPop || c.Spec.Is(MayGrow) && c.Changes() && !c.Takes() || c.TakesAndUpdates() || b.publishes
-	b.taking.Add(&c)
+	b.updates = b.updates || c.Spec.Is(MayGrow) && c.Changes() && !c.Takes() || c.TakesAndUpdates() || b.publishes
+	if b.taking.Add(&c); b.scriptHash == 0 && c.IsWritingScript() {
+		b.scriptHash = c.ScriptHash()
+	}
 	b.staging.Add(&c)
 	b.decoded += c.DecodedBytes()
 	b.flags |= c.payloadFlags()
@@ -139,8 +142,11 @@ func (b *Block) Publishes() (does, may bool) { return b.publishes, b.mayPublish 
 // Takes reports whether the block takes data.
 func (b *Block) Takes() bool { return b.taking.Takes }
 
-// IsRevocable is [Taking.IsRevocable] for the block.
-func (b *Block) IsRevocable() bool { return b.taking.IsRevocable() }
+// PopKind is [Taking.PopKind] for the block.
+func (b *Block) PopKind() PopKind { return b.taking.PopKind() }
+
+// ScriptHash is [Command.ScriptHash] for the block's first script that may write, or zero.
+func (b *Block) ScriptHash() uint64 { return b.scriptHash }
 
 // RequestID returns nil unless the block is under ONCE.
 func (b *Block) RequestID() []byte { return b.requestID }

@@ -44,8 +44,6 @@ type Command struct {
 	Strict bool
 	// ScriptMayPublish says that the command may write, and that its script's text does not rule out a message. Only connections know that.
 	ScriptMayPublish bool
-	// NamesPop says likewise that [ScriptTaking.IsRevocable] holds for its script.
-	NamesPop bool
 	// CameByDigest says that a lone command had only the name of its script before [Command.SetScript].
 	CameByDigest bool
 	// IsUnheeded says that the script which has called the command drops its reply.

@@ -17,7 +17,7 @@ import (
 //
 //	payload  | version (1) | flags (1) | pop: bytes, if flagged | request ID: bytes, if flagged |
 //	         | step header: bytes, if flagged | command or block | subscriber counts, if any |
-//	pop      | name |, or from level 6 | 0 (1) | name of the pop that it follows: bytes | name |
+//	pop      | name |, or from level 6 | 0 (1) | name of the pop that it follows: bytes | name |, or from level 7 | 1 (1) | for a trial
 //	block    | watches: bytes | count | command ... |
 //	watch    | key: bytes | token |
 //	command  | STRICT's opcode, if so | opcode | 2 × arguments + has version | version, if so | argument: bytes ... |
@@ -83,9 +83,17 @@ func NamePop(payload, name, follows []byte) []byte {
 	return append(wire.AppendBytes(named, name), payload[2:]...)
 }
 
-// decodePopName reads what NamePop has added. A name is a request ID, so it never begins with a zero byte.
+// trialMark stands in the place of a pop's name.
+const trialMark = "\x01"
+
+// PutOnTrial returns a copy of a payload in which [Call.IsOnTrial] is set.
+func PutOnTrial(payload []byte) []byte { return NamePop(payload, []byte(trialMark), nil) }
+
+// decodePopName reads what NamePop has added. A name is a request ID, so it begins with a digit.
 func (c *Call) decodePopName(field []byte) {
-	if c.PopName = field; len(field) > 0 && field[0] == 0 {
+	if c.IsOnTrial = string(field) == trialMark; c.IsOnTrial {
+		c.Level = clustermap.Level7
+	} else if c.PopName = field; len(field) > 0 && field[0] == 0 {
 		in := wire.NewReader(field[1:])
 		c.Follows, c.Level = in.Bytes(), clustermap.Level6
 		c.PopName = field[len(field)-in.Len():]
@@ -174,6 +182,8 @@ type Call struct {
 	MayWait bool
 	// PopName is the name of a provisional pop, and nil for any other call.
 	PopName []byte
+	// IsOnTrial says that the call is taken back if it turns out to pop, so that the primary can log it again as provisional.
+	IsOnTrial bool
 	// Follows names the provisional pop that its client pipelined just before this one. This one runs only if that one does.
 	Follows []byte
 	// PassesAfter, unless it is zero, lets the call run ahead of the open shares that were prepared after that entry. See package twophase.
@@ -244,7 +254,7 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	var in wire.Reader
 	ordinary, passesAfter := cutAhead(payload)
 	flags, requestID, idWatch, ok := decodeHeader(ordinary, &in)
-	if !ok || len(ordinary) < len(payload) && flags&(flagStep|flagPop) != 0 {
+	if !ok || len(ordinary) < len(payload) && flags&flagStep != 0 {
 		return ErrBadPayload
 	}
 	if cap(c.args) > maxKeptArguments {
@@ -256,9 +266,11 @@ func (c *Call) decode(payload []byte, mostArguments int) error {
 	c.Level, c.StepHeader, c.MayWait = level0, nil, flags&flagMayWait != 0
 	c.runsScripts, c.PopName, c.Follows, c.publishes, c.countsBytes = false, nil, nil, false, 0
 	c.Inputs, c.inputsBytes, c.PassesAfter = nil, 0, passesAfter
-	if flags&flagPop != 0 {
-		name := wire.NewReader(payload[2:])
-		c.decodePopName(name.Bytes())
+	if c.IsOnTrial = false; flags&flagPop != 0 {
+		name := wire.NewReader(ordinary[2:])
+		if c.decodePopName(name.Bytes()); !c.IsOnTrial && len(ordinary) < len(payload) {
+			return ErrBadPayload
+		}
 	}
 	if flags&flagStep != 0 {
 		c.Level, c.StepHeader = stepSpec.Level, in.Bytes()

@@ -1,6 +1,10 @@
 package command
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
 
 // A call takes data if its reply may be the only copy of what it removes or overwrites.
 // Nobody gives up on such a call while its reply can still come.
@@ -31,64 +35,114 @@ type Taking struct {
 	// IsScript says that the call is one script that may write. Such calls do not wait for each other's replies, though
 	// each MayOutgrow: a pipeline of them would take a commit for each. One that meets a limit stops those behind it in the log instead.
 	IsScript bool
-	// removes says that the data is then nowhere else, and reachesOut that the call may do more than a lock on its keys can hold back.
-	removes, reachesOut bool
+	// pops says that it has a command which removes what it returns, and deletesAfterRead that it may do the same in two.
+	pops, deletesAfterRead, runsScript bool
+	// reachesOut says that the call may do more than a lock on its keys can hold back.
+	reachesOut bool
 }
 
 // Add notes the call's next command.
 func (t *Taking) Add(c *Command) {
 	t.Takes = t.Takes || c.Takes() || t.hasRead && c.Changes()
-	t.removes = t.removes || t.Takes && (c.IsRevocable() || t.hasRead && c.Changes() && !c.Spec.Is(MayGrow|SetsExpiry))
-	t.reachesOut = t.reachesOut || c.Spec.Is(Publishes|NotInScripts)
+	t.pops, t.runsScript = t.pops || c.Pops(), t.runsScript || c.IsWritingScript() && c.HasKey
+	t.deletesAfterRead = t.deletesAfterRead || t.hasRead && c.Changes() && !c.Spec.Is(MayGrow|SetsExpiry)
+	t.reachesOut = t.reachesOut || c.Spec.Is(Publishes) || c.Spec.Is(NotInScripts) && !c.Spec.Is(TendsConnection)
 	t.hasRead = t.hasRead || c.ReadsData() || c.OnlyReads()
 	t.MayOutgrow = t.MayOutgrow || t.hasRead || t.Takes && (t.begun || !c.popsOne()) || c.Spec.Is(Brief) && c.KeyCount() > mostBriefKeys
 	t.IsScript = !t.begun && c.IsWritingScript()
 	t.begun = true
 }
 
-// Removes reports whether the call removes what it returns, so that the data is then nowhere else.
-func (t *Taking) Removes() bool { return t.removes }
+// Removes reports whether the call's commands show that it may remove what it returns, so that the data is then nowhere else.
+func (t *Taking) Removes() bool { return t.pops || t.deletesAfterRead }
 
-// IsRevocable reports whether the call removes what it returns, and can be a provisional pop.
-func (t *Taking) IsRevocable() bool { return t.removes && !t.reachesOut }
+// MayRemove is Removes, and true too of a call with a script that may write.
+func (t *Taking) MayRemove() bool { return t.Removes() || t.runsScript }
 
-// IsRevocable is [Taking.IsRevocable] for the command by itself.
-// It is false for a move, and for a delivery that stays pending.
-func (c *Command) IsRevocable() bool {
+// A PopKind says what a call's commands show of whether it is a pop that can be withdrawn.
+type PopKind uint8
+
+const (
+	// NoPop is a call that removes nothing which it returns, or that does what no lock can hold back.
+	NoPop PopKind = iota
+	// MayPop is one that runs a script, of which only the run can tell.
+	MayPop
+	// LikelyPop is a block that deletes after it has read. Only the run tells whether that is the same data.
+	LikelyPop
+	// SurePop has a command that [Command.Pops].
+	SurePop
+)
+
+// PopKind returns that of the call.
+func (t *Taking) PopKind() PopKind {
+	switch {
+	case t.reachesOut:
+		return NoPop
+	case t.pops:
+		return SurePop
+	case t.deletesAfterRead:
+		return LikelyPop
+	case t.runsScript:
+		return MayPop
+	}
+	return NoPop
+}
+
+// PopKind returns that of the command by itself.
+func (c *Command) PopKind() PopKind {
+	switch {
+	case c.Pops():
+		return SurePop
+	case c.IsWritingScript() && c.HasKey:
+		return MayPop
+	}
+	return NoPop
+}
+
+// Pops reports whether the command removes or overwrites what it returns.
+// It is false for a script, for a move, and for a delivery that stays pending.
+func (c *Command) Pops() bool {
 	switch spec := c.Spec; {
-	case !c.Takes():
+	case !c.Takes(), spec.Is(RunsScript):
 		return false
-	case spec.Is(RunsScript):
-		return c.NamesPop && c.HasKey
 	case spec.Is(ReadsStreams):
 		return c.StreamRead().NoAck
+	case spec.Is(OptionReturnsData):
+		return c.asksForOldValue()
 	default:
-		return spec.removesReturned()
+		return !spec.Is(KeepsReturned) && (!spec.Is(MayGrow) || spec.Selects == AllElements)
 	}
+}
+
+// asksForOldValue tells SET's option GET from a value to compare with.
+func (c *Command) asksForOldValue() bool {
+	for i := 3; i < min(len(c.Args), mostOptions); i++ {
+		if option := c.Args[i]; IsWord(option, "get") {
+			return true
+		} else if IsWord(option, "ifeq") || IsWord(option, "ifne") {
+			i++
+		}
+	}
+	return false
+}
+
+// Replaces reports whether the command is a pop that changes its key even if it finds nothing there, as GETSET does.
+func (c *Command) Replaces() bool {
+	return c.Spec.Is(MayGrow) && c.Spec.Selects == AllElements && c.Pops()
 }
 
 // TakesAndUpdates reports whether a command that takes data may add some too, as a script or a move does.
 func (c *Command) TakesAndUpdates() bool {
-	return c.Takes() && (c.IsWritingScript() || c.Spec.Is(MayGrow) && !c.Spec.Is(ReadsStreams) && !c.IsRevocable())
+	return c.Takes() && (c.IsWritingScript() || c.Spec.Is(MayGrow) && !c.Spec.Is(ReadsStreams) && !c.Pops())
 }
 
-func (s *Spec) removesReturned() bool {
-	return !s.Is(KeepsReturned) && (!s.Is(MayGrow) || s.Selects == AllElements)
+// ScriptHash is the same for a process's calls of one script or function, and is never zero. It serves to remember what
+// those have done, so a collision costs only time.
+func (c *Command) ScriptHash() uint64 {
+	const mostHashed = 4 << 10
+	script := c.Args[1]
+	return (xxh3.Hash(script[:min(len(script), mostHashed)]) + uint64(len(script))) | 1
 }
-
-// ScriptTaking is Taking for the commands that a script's text names, whose order and arguments are unknown.
-type ScriptTaking struct{ pops, reads, deletes, scores bool }
-
-// Add notes one.
-func (t *ScriptTaking) Add(s *Spec) {
-	t.pops = t.pops || s.Is(ReturnsData) && !s.Is(RunsScript|ReadsStreams) && s.removesReturned()
-	t.reads = t.reads || s.Is(Read) && !s.Is(Brief)
-	t.deletes = t.deletes || s.Is(Write) && !s.Is(MayGrow|SetsExpiry)
-	t.scores = t.scores || s.Is(AddsScores)
-}
-
-// IsRevocable reports whether the script is to be a provisional pop. One that adds scores is not, since it may be on a hot board.
-func (t *ScriptTaking) IsRevocable() bool { return (t.pops || t.reads && t.deletes) && !t.scores }
 
 // MayRemove reports whether the command may leave one of its keys with less for a pop to find.
 func (c *Command) MayRemove() bool {

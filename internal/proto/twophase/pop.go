@@ -1,12 +1,15 @@
 package twophase
 
 import (
+	"bytes"
+
+	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
-// MaxPopBytes is the longest payload of a provisional pop. Its lock keeps a copy in memory.
+// MaxPopBytes is the longest payload of a provisional pop. Its lock keeps a copy in memory, and as many bytes of undeclared keys.
 const MaxPopBytes = 256 << 10
 
 // FinishOfPop returns the verdict on a provisional pop. The name must be a request ID.
@@ -35,6 +38,29 @@ func slotOf(c *command.Call) (slot clustermap.Slot) {
 
 func (v *Visitor) isNewPop(records *Records) bool {
 	return v.PopName != nil && records.LockOf(&Step{Slot: slotOf(v.Call), Attempt: v.PopName}) == nil
+}
+
+func (l *Lock) appendPop(dst []byte) []byte {
+	if dst = wire.AppendUint(dst, uint64(l.Work)); l.Settings.Level < clustermap.Level7 {
+		return dst
+	}
+	dst = wire.AppendUint(dst, uint64(len(l.Undeclared)))
+	for _, name := range l.Undeclared {
+		dst = wire.AppendBytes(dst, name)
+	}
+	return dst
+}
+
+// readPop returns the lock with what appendPop has written.
+func (l *Lock) readPop(in *wire.Reader) *Lock {
+	if l.Work = int64(in.Uint()); l.Settings.Level < clustermap.Level7 {
+		return l
+	}
+	var names [][]byte
+	for left := in.Count(); left > 0 && in.Err() == nil; left-- {
+		names = append(names, bytes.Clone(in.Bytes()))
+	}
+	return l.WithUndeclared(names)
 }
 
 // Insist returns the errand for a verdict that the node could not log itself. Insistent repeats that until it has been answered.

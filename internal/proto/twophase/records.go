@@ -51,6 +51,8 @@ type Lock struct {
 	Command []byte
 	// Work is what one run of a pop costs, in visits.
 	Work int64
+	// Undeclared has the keys that a pop's run has used beyond those of its payload, from clustermap.Level7.
+	Undeclared [][]byte
 
 	holder holder
 	keys   []lockedKey
@@ -135,6 +137,30 @@ func (l *Lock) WithPayload(payload []byte) *Lock {
 		next.keys[i].lock = &next
 	}
 	return &next
+}
+
+// WithUndeclared returns a copy of a pop's lock that has more keys too, which it keeps. They may be repeated.
+func (l *Lock) WithUndeclared(names [][]byte) *Lock {
+	if len(names) == 0 {
+		return l
+	}
+	slices.SortFunc(names, bytes.Compare)
+	next := l.WithPayload(l.Payload)
+	next.Undeclared = slices.CompactFunc(names, bytes.Equal)
+	for _, name := range next.Undeclared {
+		next.keys = append(next.keys, lockedKey{xxh3.Hash(name), name, next})
+	}
+	slices.SortFunc(next.keys, compareKeys)
+	return next
+}
+
+// Bytes is about the memory that the lock takes.
+func (l *Lock) Bytes() int {
+	size := len(l.Payload)
+	for _, name := range l.Undeclared {
+		size += len(name)
+	}
+	return size
 }
 
 // Covers reports whether the lock has a key.
@@ -224,9 +250,9 @@ func (r *Records) LockOf(s *Step) *Lock {
 
 // Admits reports whether there is room for a lock, and none of its keys is taken. Provisional pops may share keys, and so may the open shares of one pivot.
 func (r *Records) Admits(lock *Lock) bool {
-	size := len(lock.Payload)
+	size := lock.Bytes()
 	for _, other := range r.Locks() {
-		size += len(other.Payload)
+		size += other.Bytes()
 	}
 	hasRoom := size <= mostLockedBytes && len(r.Locks()) < mostLocks && len(r.value().keys)+len(lock.keys) <= mostLockedKeys
 	if broken.Rule("T2 a Prepare passes a lock") {
@@ -319,14 +345,14 @@ func (r *Records) WithoutCommits(attempts [][]byte) *Records {
 //	| count | ( payload | time | set back | version | seed | seed's version | disk bytes | settings ) ... |
 //	| count | ( attempt | pivot | count | writer ... ) ... |
 //
-// A pop's lock ends with its work, and an open one with its entry and its keys' time. With open shares, the commit records' times follow.
+// A pop's lock ends with its work, and from level 7 with its undeclared keys. An open one ends with its entry and its keys' time. With open shares, the commit records' times follow.
 func (r *Records) Append(dst []byte) []byte {
 	dst = wire.AppendUint(dst, uint64(len(r.Locks())))
 	for _, l := range r.Locks() {
 		dst = wire.AppendUint(wire.AppendBytes(dst, l.Payload), uint64(l.OwnTime), uint64(l.SetBack), l.Version, l.Seed, l.SeedVersion, uint64(l.DiskBytes))
 		dst = wire.AppendBytes(dst, l.Settings.Append(nil))
 		if l.IsPop {
-			dst = wire.AppendUint(dst, uint64(l.Work))
+			dst = l.appendPop(dst)
 		} else if l.IsOpen {
 			dst = wire.AppendUint(dst, uint64(l.Seq), uint64(r.progressOf(l)))
 		}
@@ -382,9 +408,7 @@ func readLock(in *wire.Reader) (_ *Lock, err error) {
 	var share command.Call
 	var step Step
 	if err = errors.Join(err, share.Decode(payload)); err == nil && share.PopName != nil {
-		lock := NewLock(payload, &share, StepOfPop(&share), terms)
-		lock.Work = int64(in.Uint())
-		return lock, nil
+		return NewLock(payload, &share, StepOfPop(&share), terms).readPop(in), nil
 	}
 	if err := errors.Join(err, step.Decode(&share)); err != nil {
 		return nil, err

@@ -3,11 +3,13 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"net"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -28,6 +30,10 @@ var takes = [][]string{
 	{"RPUSH K job", "MULTI", "LRANGE K 0 -1", "DEL K", "EXEC"},
 	{"RPUSH K job", "MULTI", "LPOP K", "SORT K", "EXEC"},
 	{"RPUSH K job", "EVAL return(redis.call('lpop',KEYS[1])) 1 K"},
+	{"RPUSH K job", "EVAL return(redis.call('l'..'pop',KEYS[1])) 1 K"},
+	{"ZADD K 1 job", "EVAL redis.call('zincrby',KEYS[1]..'z',1,'a')return(redis.call('zpopmin',KEYS[1])) 1 K"},
+	{"SET K job", "EVAL return(redis.call('set',KEYS[1],'none','get')) 1 K"},
+	{"RPUSH K job", "MULTI", "LPOP K", "UNWATCH", "EXEC"},
 	{"RPUSH K job", "LPOP K", "INCR {q}n"},
 	{"SADD K job", "SPOP K"},
 	{"ZADD K 1 job", "ZPOPMIN K"},
@@ -167,6 +173,63 @@ func TestEachJobIsReceivedOrRemains(t *testing.T) {
 			}
 		})
 	}
+}
+
+// sendAndLeave has a command and its client's hang-up arrive in one packet.
+func (r *rig) sendAndLeave(door *process, words ...string) {
+	w := r.startWorker(door)
+	raw, err := w.Conn.(*net.TCPConn).SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_, err = syscall.SendmsgN(int(fd), resp.AppendCommand(nil, words...), nil, nil, syscall.MSG_MORE)
+		})
+	}
+	if err = errors.Join(err, w.Close()); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+// Both functions are of one library, and neither has been called before.
+func TestHangUpCancelsOnlyTheFunctionsThatPop(t *testing.T) {
+	r := startQueueRig(t)
+	r.expect(`"jobs"`, "FUNCTION", "LOAD", `#!lua name=jobs
+redis.register_function('take', function(keys) redis.call('zincrby', '{q}z', 1, 'a') return redis.call('lpop', keys[1]) end)
+redis.register_function('log', function(keys) redis.call('get', '{q}a') redis.call('del', '{q}b') return {redis.call('incr', keys[1])} end)`)
+	r.expect(":1", "RPUSH", "q", "job")
+	for _, door := range []*process{r.Gateway, r.Primary("q")} {
+		counter := "{q}" + door.Name
+		r.await("a write has run behind its client's hang-up", func() bool { // a stall may drop one, as too old
+			r.sendAndLeave(door, "FCALL", "take", "1", "q")
+			r.sendAndLeave(door, "FCALL", "log", "1", counter)
+			return r.startWorker(r.Gateway, "EXISTS "+counter).reply() == ":1"
+		})
+	}
+	r.expect(`*["job"]`, "LRANGE", "q", 0, -1)
+	r.expect(":0", "EXISTS", "{q}z")
+}
+
+// Scripts meet the locks of plain pops on a key that they don't declare.
+func TestScriptsThatPopAndPushToABusyUndeclaredKeyKeepMoving(t *testing.T) {
+	r := startQueueRig(t)
+	const workers, jobsForWorker = 3, 30
+	r.expect(fmt.Sprint(":", workers*jobsForWorker), append([]any{"RPUSH", "q"}, slices.Repeat([]any{"job"}, workers*jobsForWorker)...)...)
+	const script = "local job = redis.call('lpop', KEYS[1]) if job then redis.call('rpush', '{q}done', job) end return job"
+	var running sync.WaitGroup
+	for _, pop := range slices.Repeat([][]string{{"EVAL", script, "1", "q"}, {"LPOP", "{q}done"}}, workers) {
+		w := r.startWorker(r.Gateway)
+		running.Go(func() {
+			reader, deadline := resp.NewReader(w), time.Now().Add(testcluster.Patience)
+			for left := jobsForWorker; left > 0; {
+				replies, err := exchange(w, reader, time.Until(deadline), [][]string{pop})
+				if err != nil {
+					t.Errorf("%s lacks %d jobs: %v", pop[0], left, err)
+					return
+				}
+				left -= strings.Count(fmt.Sprint(replies), `"job"`)
+			}
+		})
+	}
+	running.Wait()
 }
 
 var jobName = regexp.MustCompile(`job\d+`)
@@ -382,7 +445,7 @@ func TestGatewayThatHasFallenSilentTakesNoJob(t *testing.T) {
 	workers[1].expect(`"a"`)
 }
 
-// A block with a key that it does not name stands for all the takes that are final at once.
+// A block that publishes stands for all the takes that are final at once.
 func TestOpenBugFinalTakeLosesItsJobAfterAHangUp(t *testing.T) {
 	r := startQueueRig(t)
 	r.expect(":1", "RPUSH", "q", "job")
@@ -390,7 +453,7 @@ func TestOpenBugFinalTakeLosesItsJobAfterAHangUp(t *testing.T) {
 	for deadline := time.Now().Add(testcluster.Patience); symptom == nil && time.Now().Before(deadline); {
 		primary := r.Primary("q") // it logs the block only until it notices the cut
 		r.network.cutOneWay(r.peers(primary), []string{primary.Name})
-		w := r.startWorker(primary, "MULTI", "LPOP q", "EVAL return(redis.call('get','{q}other')) 1 q", "EXEC")
+		w := r.startWorker(primary, "MULTI", "LPOP q", "PUBLISH news taken", "EXEC")
 		r.startWorker(primary, "INCR {q}n").reply()
 		_ = w.Close()
 		r.undoFaults()
