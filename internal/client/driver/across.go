@@ -27,6 +27,9 @@ type Transaction struct {
 	isPlain bool
 	// isAwaited says that it takes data, and that its caller can wait out an outage for that.
 	isAwaited bool
+	// popGrace is how long it waits at least for its pivot's word, if it is stopped. It is zero unless the block may pop
+	// for a caller without an ID of its own. A block that has committed can't be withdrawn, so doubt would lose the element.
+	popGrace time.Duration
 	// opens says that it is likely to have open shares.
 	opens  bool
 	place  streamPlace
@@ -72,6 +75,9 @@ func (t *Transaction) Stop(cause error) { t.stop(cause, wordGrace) }
 func (t *Transaction) Cancel(cause error) { t.cancel(cause, wordGrace) }
 
 func (t *Transaction) cancel(cause error, grace time.Duration) {
+	if t.isPlain && t.takes { // its client may still read, and a script may have popped
+		grace = longestRun
+	}
 	t.stop(cause, grace)
 	t.cancelDecision()
 }
@@ -86,7 +92,14 @@ func (c Caller) ForwardAcross(ctx context.Context, done Receiver, call *command.
 	if call.RequestID != nil {
 		call.Commands[0].RequestID = call.RequestID
 	}
-	t.takes, t.isAwaited = taking.Takes, taking.Takes && (!t.isPlain || c.pop.isPatient())
+	t.takes, t.isAwaited = taking.Takes, taking.Takes && !t.isPlain
+	switch {
+	case t.isPlain && taking.Removes():
+		t.isAwaited, t.popGrace = true, longestRun
+	case c.mode != forwarded && call.RequestID == nil && taking.MayRemove():
+		t.popGrace = c.client.options.Timeout
+		c.client.pops.count.Add(1)
+	}
 	t.machine = coordinator.New((*host)(t), coordinator.Request{
 		Watches: call.Watches, Commands: call.Commands, Bare: !call.IsBlock, HidesOwnID: c.mode == forwarded, User: c.user,
 		Crossings: &c.client.identity.crossings, Boards: &c.client.identity.boards,
@@ -135,7 +148,7 @@ func (t *Transaction) stop(cause error, grace time.Duration) {
 	t.handle(func() {
 		t.machine.Stop(cause)
 		if !t.hasEnded {
-			(*host)(t).After(grace, t.machine.Abandon)
+			(*host)(t).After(max(grace, t.popGrace), t.machine.Abandon)
 		}
 	})
 }
@@ -174,6 +187,9 @@ func (t *Transaction) deliver(result *coordinator.Result) {
 	reply, err := t.outcomeOf(result)
 	t.leavePlace(result.Err != nil || command.RefusalIn(result.Reply) != command.NotRefused)
 	t.done.Receive(reply, err)
+	if t.popGrace != 0 && !t.isPlain {
+		t.caller.client.pops.count.Add(-1)
+	}
 	if isOwnID := result.ID != nil && t.machine.Commands[0].RequestID == nil; isOwnID && len(reply) > keptReplyBytes {
 		drop := newRawRequest(clustermap.SlotOf(result.Key), "DROPREPLY", string(result.Key), string(result.ID))
 		t.caller.client.submit(context.Background(), drop, Callback(ignoreReply))

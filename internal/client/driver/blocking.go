@@ -124,6 +124,7 @@ func (b *blockingPop) run(ctx context.Context) (Reply, error) {
 		}
 		if !b.doubtful && !b.hasCallersID() {
 			b.id = b.pop.name(b.Key, b.client.newID(b.Key))
+			b.pop.noteAccepted() // the link of blocking commands accepts every offer
 		}
 		sentAt := now()
 		reply, err := b.round(ctx, turns.WaitOneRound, b.Key, b.wrapped(b.id, b.Args))

@@ -43,6 +43,12 @@ func (t *ProvisionalPop) name(key, id []byte) []byte {
 	return id
 }
 
+func (t *ProvisionalPop) noteAccepted() {
+	if t != nil {
+		t.IsAccepted = true
+	}
+}
+
 func (t *ProvisionalPop) isProvisional() bool { return t != nil && t.Provisional }
 
 // isSure reports whether there is a pop, whatever its run does.
@@ -58,9 +64,8 @@ func (c *conn) accept(tag int) {
 	c.releasesUntil = c.heard + lately
 	word := "CANCEL"
 	if r := c.owed.at(tag).request; r != nil {
-		if word, r.replyOffered = "ACCEPT", true; r.pop != nil {
-			r.pop.IsAccepted = true
-		}
+		word, r.replyOffered = "ACCEPT", true
+		r.pop.noteAccepted()
 	}
 	c.ask(resp.AppendCommand(nil, "TALLOW", word, strconv.Itoa(tag)), ignoreReply)
 }

@@ -189,10 +189,8 @@ func (h *handler) popOf(op *conn.Call) *driver.ProvisionalPop {
 	}
 	pop, client := &driver.ProvisionalPop{Provisional: op.NeedsVerdict, MayPop: op.MayPop, Impatient: &op.Impatient}, h.client
 	if op.NeedsVerdict {
-		op.Verdict = func(delivered bool) { client.Conclude(pop, delivered) }
-	}
-	if !op.Is(pipeline.Blocking) { // the link of those accepts every offer by itself
 		op.HasLocked = &pop.IsAccepted
+		op.Verdict = func(delivered bool) { client.Conclude(pop, delivered) }
 	}
 	return pop
 }

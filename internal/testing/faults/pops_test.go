@@ -1,8 +1,10 @@
 package faults
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"regexp"
 	"slices"
@@ -230,6 +232,26 @@ func TestScriptsThatPopAndPushToABusyUndeclaredKeyKeepMoving(t *testing.T) {
 		})
 	}
 	running.Wait()
+}
+
+// At every stage of such a block, a gateway's client closes its sending side, or the Go client's context ends.
+func TestPopAcrossSlotsDoesNotEndInDoubt(t *testing.T) {
+	r := startQueueRig(t)
+	const jobs = 120
+	r.expect(fmt.Sprint(":", jobs), append([]any{"RPUSH", "q"}, slices.Repeat([]any{"job"}, jobs)...)...)
+	left := jobs
+	for i := range jobs / 2 {
+		patience := time.Duration(i*i) * 5 * time.Microsecond
+		w := r.startWorker(r.Gateway, "MULTI", "LPOP q", "INCR far", "EXEC")
+		time.Sleep(patience)
+		_ = w.Conn.(*net.TCPConn).CloseWrite()
+		replies, _ := io.ReadAll(w)
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		reply, _ := r.client.Multi(ctx, client.Command{"LPOP", "q"}, client.Command{"INCR", "far"})
+		cancel()
+		left -= strings.Count(string(replies)+string(reply), "\njob\r")
+	}
+	r.expect(fmt.Sprint(":", left), "LLEN", "q")
 }
 
 var jobName = regexp.MustCompile(`job\d+`)
