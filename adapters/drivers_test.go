@@ -38,7 +38,7 @@ type order struct {
 	//   - worker: duplicates the client or a node's, with the first command as user and password. That tries to set Key,
 	//     pops a job that the first client pushes, and is disconnected during its next pop
 	//   - race: starts the commands at once, and returns the first reply
-	//   - cancel: waits in BLPOP on Key, and cancels that once the list is gone
+	//   - cancel: repeats the commands, and cancels that once Key is gone
 	//   - burst: increments Key in 50 tasks at once
 	//   - crowded: increments Key on a new connection, while the event loop is slow, and counts the handshakes
 	//   - endDuringPing: has a BLPOP on Key end while the adapter checks its server, and counts the checks that go on

@@ -278,8 +278,10 @@ var trueErrors = []scene{
 		b.expectStored("@", "4000")
 	}},
 	{name: "a cancelled pop", only: "asyncio", play: func(b bench) {
-		b.expect(b.order("calls", "RPUSH @ job"), "1")
-		b.expectDespite(proxy.Fault{Marker: "BLPOP", Mutes: true}, b.order("cancel"), ".*'job'.*")
+		for _, pop := range [][]string{{"BLPOP @ 0"}, {"LPOP @"}, {"EVAL return(redis.call('lpop',KEYS[1])) 1 @"}, {"LPOP @", "BLPOP @ 0"}} {
+			b.expect(b.order("calls", "RPUSH @ job"), "1")
+			b.expectDespite(proxy.Fault{Marker: strings.Fields(pop[0])[0], Mutes: true}, b.order("cancel", pop...), ".*job.*")
+		}
 	}},
 	{name: "a pop before another that waits", only: "ioredis|node-redis", play: func(b bench) {
 		b.expect(b.order("calls", "RPUSH @ job"), "1")

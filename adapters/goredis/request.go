@@ -42,6 +42,8 @@ type request struct {
 
 	// Publishing counts as writing, but only changesData needs a caller's ID.
 	writes, changesData, isMessage bool
+	// mayPop says that its reply may be the only copy of what it removes.
+	mayPop bool
 	// grows says that it only adds data, so a refusal for its size has withheld none.
 	grows bool
 	// If a write of a stage up to awaits fails, this must not run behind it.
@@ -135,6 +137,7 @@ func (r *request) addKey(key any, isOfFirstCommand bool) {
 func (r *request) classify(table *table) {
 	var staging command.Staging
 	r.grows = true
+	hasRead := false
 	for i, whole := range r.commands {
 		spec, args := table.lookup(whole)
 		if spec == nil {
@@ -150,6 +153,8 @@ func (r *request) classify(table *table) {
 		if spec.publishes || len(keys) > 0 && !spec.readOnly {
 			staging.AddWrite(spec.staging)
 		}
+		r.mayPop = r.mayPop || spec.returnsRemoved(args) || hasRead && spec.writes && !spec.grows
+		hasRead = hasRead || spec.readOnly
 		if r.block == nil && spec.blocks && len(keys) > 0 {
 			if r.wait = newWait(args); r.wait != nil {
 				r.pins = pinsOf(args, keys)

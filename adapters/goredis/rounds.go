@@ -53,6 +53,8 @@ type call struct {
 	stem stem
 	// hasBegun says that some of it has had a connection.
 	hasBegun bool
+	// isOverdue says that its context has ended, and that it only finishes its pops.
+	isOverdue bool
 	// roundLimit shrinks after a timeout. go-redis gives a whole round one, and then drops even the replies that it has read.
 	roundLimit int
 }
@@ -120,11 +122,35 @@ func (c *call) settleStage(ctx context.Context, requests []*request) {
 		case <-ctx.Done():
 		}
 		if pause = min(2*pause, longestPause); ctx.Err() != nil || time.Now().After(deadline) {
+			if cause = cmp.Or(ctx.Err(), cause); (hasDeadline || ctx.Err() != nil) && !c.isOverdue {
+				c.finishPops(ctx, requests, cause)
+			}
 			for _, r := range requests {
-				r.giveUp(cmp.Or(ctx.Err(), cause))
+				if !r.settled {
+					r.giveUp(cause)
+				}
 			}
 			return
 		}
+	}
+}
+
+// finishPops follows the end of a call's context. The reply of a pop that may have run could be the only copy of its
+// element, so the requests up to the last such pop get some more time. A wait is fenced, and so takes nothing new.
+func (c *call) finishPops(ctx context.Context, requests []*request, cause error) {
+	for i, r := range slices.Backward(requests) {
+		if !r.mayPop || !r.inDoubt || r.callersID || r.id == "" {
+			continue
+		}
+		if r.wait != nil {
+			r.ifNotRun = cause
+			r.fence()
+		}
+		c.isOverdue = true
+		overtime, cancel := context.WithTimeout(context.WithoutCancel(ctx), silenceLimit)
+		c.settleStage(overtime, slices.Clone(requests[:i+1]))
+		cancel()
+		return
 	}
 }
 

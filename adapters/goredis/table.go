@@ -31,8 +31,16 @@ type spec struct {
 	first, last, step                       int
 	movable, readOnly, fast, hasSubcommands bool
 	writes, grows, blocks, publishes        bool
-	// staging has this release's flags for the command, since the table does not say what hands over work.
+	// staging has this release's flags for the command, since the table does not say what hands over work, or pops.
 	staging command.Flags
+}
+
+// returnsRemoved reports whether a command may return what it removes or overwrites.
+func (s *spec) returnsRemoved(args []any) bool {
+	if s.staging&command.OptionReturnsData != 0 {
+		return slices.ContainsFunc(args[min(len(args), 3):], func(option any) bool { return strings.EqualFold(text(option), "get") })
+	}
+	return s.staging&command.ReturnsData != 0
 }
 
 func (t *table) add(entries []resp.Value) {

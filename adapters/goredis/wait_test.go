@@ -2,6 +2,8 @@ package goredis
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -30,5 +32,35 @@ func TestAWaitThatLeavesASilentServerFreesItsConnection(t *testing.T) {
 				t.Errorf("the pop gave %q, %v", popped, err)
 			}
 		})
+	}
+}
+
+// The pop has run, and its reply is kept from the client until the context has ended.
+func TestPopThatHasRunOutlastsItsContext(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Gateway: true})
+	direct := Adapt(redis.NewClient(&redis.Options{Addr: cluster.Gateway.Addr}))
+	defer direct.Close()
+	for _, pop := range [][]any{{"lpop", "q"}, {"blpop", "q", 0}, {"eval", "return redis.call('LPOP', KEYS[1])", 1, "q"}} {
+		proxies := proxy.Start(t, []string{cluster.Gateway.Addr})
+		c := Adapt(redis.NewClient(&redis.Options{Addr: cluster.Gateway.Addr, Dialer: proxy.Dialer(proxies.Addresses)}))
+		defer c.Close()
+		if err := c.RPush(t.Context(), "q", "job").Err(); err != nil {
+			t.Fatal(err)
+		}
+		proxies.Inject(proxy.Fault{Marker: pop[0].(string), Mutes: true, Times: 1})
+		ctx, cancel := context.WithCancel(t.Context())
+		popped := make(chan *redis.Cmd)
+		go func() { popped <- c.Do(ctx, pop...) }()
+		testcluster.Eventually(t, func() error {
+			if left, err := direct.LLen(t.Context(), "q").Result(); err != nil || left > 0 {
+				return fmt.Errorf("%d jobs are left (%w)", left, err)
+			}
+			return nil
+		})
+		cancel()
+		proxies.Cut()
+		if cmd := <-popped; !strings.Contains(fmt.Sprint(cmd.Val()), "job") {
+			t.Errorf("%s gave %v, %v", pop, cmd.Val(), cmd.Err())
+		}
 	}
 }

@@ -115,13 +115,19 @@ async def queued(pipeline: Any, commands: list[list[str]], ids: list[str]) -> An
     return await done(pipeline.execute(raise_on_error=False))
 
 
-async def cancel_worker(client: Any, key: str) -> list[Any]:
-    """Return what a worker has popped, once it has been cancelled."""
+async def cancel_worker(client: Any, key: str, commands: list[list[str]]) -> list[Any]:
+    """Return what a worker has popped, once it has been cancelled. Several commands go as a pipeline."""
     jobs = []
 
     async def work() -> None:
         while True:
-            jobs.append(await client.blpop(key))
+            pipeline = client.pipeline(transaction=False)
+            for command in commands:
+                pipeline.execute_command(*command)
+            if len(commands) == 1:
+                jobs.append(await client.execute_command(*commands[0]))
+            else:
+                jobs.append(await pipeline.execute())
 
     worker = asyncio.create_task(work())
     while await client.exists(key):
@@ -235,7 +241,7 @@ async def obey(client: Any, order: dict[str, Any]) -> Any:
         case "timeouts":
             return await timeouts_of_subscriber(client, key)
         case "cancel":
-            return await cancel_worker(client, key)
+            return await cancel_worker(client, key, commands)
         case "flush":
             flushed = await done(client.flushall())
             return list(flushed.values()) if MODE == "cluster" else [flushed]

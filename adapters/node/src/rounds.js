@@ -99,7 +99,9 @@ export class Rounds {
     const atGateway = this.library.gateway !== undefined;
     if (atGateway && this.#busy.size > 0) return;
     for (const request of this.#requests) {
-      if (request.options?.abortSignal?.aborted && !request.isUnderWay && !request.settled) request.giveUp(this.library.aborted(), "refused");
+      // A write that may have run goes on, as one that the library has sent does. Its reply may be the only copy of a job.
+      const mayEnd = !request.isUnderWay && !request.settled && !(request.inDoubt && request.writes);
+      if (request.options?.abortSignal?.aborted && mayEnd) request.giveUp(this.library.aborted(), "refused");
     }
     this.#dropSettled();
     const { queues, apart } = takeTurns(this.#requests, atGateway, (request) => this.servers.idle(request.slots[0] ?? request.route, this.#busy));

@@ -16,7 +16,7 @@ from ._request import Request, callers_id, doubt_of_call, effects_of, id_of_call
 from ._routes import Routes
 from ._stages import stages_of
 from ._steps import PassOn, Steps
-from ._table import Args, Table, changes_settings, text
+from ._table import Args, Table, changes_settings, may_pop, text
 from ._wait import SILENCE_LIMIT, Wait, pins_of
 from ._walk import WALKS, walk
 
@@ -250,7 +250,7 @@ class Calls:
     def _classify(self, table: Table, request: Request, own_id: str | None) -> None:
         """Take note of what a request's commands do."""
         is_block, has_write, request.grows = request.guards is not None, False, True
-        staged = []
+        staged, has_read = [], False
         for command in request.commands:
             spec, args = table.lookup(command)
             if not spec:
@@ -262,6 +262,10 @@ class Calls:
                 if "readonly" not in spec.flags:
                     has_write = True
                     staged.append(text(args[0]).lower())
+                    # A block may delete what it has read.
+                    deletes = has_read and "denyoom" not in spec.flags
+                    request.may_pop |= may_pop(args) or deletes
+                has_read |= "readonly" in spec.flags
                 request.brief = not is_block and "fast" in spec.flags and len(keys) == 1
                 if not is_block and "blocking" in spec.flags:
                     request.wait = Wait.of(args)

@@ -124,17 +124,36 @@ class Engine:
             failures.sweep(stage)
 
     def withdraw(self, requests: Sequence[Request]) -> Steps[bool]:
-        """End a call that was cancelled. Tell whether it has taken an element by a wait."""
+        """End a call that was cancelled. Tell whether it has taken something, and must return that.
+
+        A wait is fenced. If any other pop may have run, the call is finished, which fetches the replies of its IDs.
+        """
         error = exceptions.ConnectionError("the call was cancelled")
-        for request in requests:
-            if request.wait and not request.settled and request.fence():
-                request.if_not_run = error
-                judge = Judge(self._clock, has_begun=True)
-                yield from self._settle_stage([request], judge, SILENCE_LIMIT)
-            if not request.settled:
-                request.give_up(error)
-        results = (r.result for r in requests if r.wait and r.writes)
-        return any(r is not None and not isinstance(r, Exception) for r in results)
+        failures, judge = self._failures(), Judge(self._clock, has_begun=True)
+        has_taken = False
+        for stage in stages(requests):
+            pending = failures.sweep(stage)
+            if pending and (first := pending[0]).wait:
+                if first.fence():
+                    first.if_not_run = error
+                    yield from self._settle_stage(pending, judge, SILENCE_LIMIT)
+                # Its error would hide what the pipeline has taken, so it times out instead.
+                if has_taken and not (first.answered or first.in_doubt):
+                    first.answer(None)
+                    first.stops = Stops.NOTHING
+            elif has_taken or any(
+                r.may_pop and (r.in_doubt or r.answered) for r in stage
+            ):
+                if pending and pending[0].run:
+                    yield from run_apart(pending[0], pending[0].run())
+                else:
+                    yield from self._settle_stage(pending, judge, SILENCE_LIMIT)
+            for request in stage:
+                if not request.settled:
+                    request.give_up(error)
+            failures.sweep(stage)
+            has_taken |= any(request.has_taken() for request in stage)
+        return has_taken
 
     def _failures(self) -> Failures:
         """While the partitions are unknown, any two keys may share one."""

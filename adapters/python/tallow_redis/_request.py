@@ -90,6 +90,8 @@ class Request:
     # Publishing counts as writing.
     writes: bool = False
     is_message: bool = False
+    # Its reply may be the only copy of what it removes.
+    may_pop: bool = False
     # It only adds data, so a refusal for its size has withheld none.
     grows: bool = False
     # If a write of a stage up to awaits fails, this must not run behind it.
@@ -151,6 +153,11 @@ class Request:
         if self.guards is None:
             return commands
         return [("MULTI",), *self.guards, *commands, ("EXEC",)]
+
+    def has_taken(self) -> bool:
+        """Tell whether it has a reply that must not be dropped."""
+        is_blank = self.result in (None, []) or isinstance(self.result, Exception)
+        return self.may_pop and self.answered and not is_blank
 
     def is_watched(self) -> bool:
         """Tell whether its attempts go under IFWATCHED."""

@@ -7,6 +7,19 @@ from typing import Any
 Args = Sequence[Any]
 
 WRAPPER_WIDTHS = {"once": 2, "ifversion": 2, "strict": 1}
+OTHER_POPS = frozenset(
+    (
+        "getdel",
+        "getset",
+        "hgetdel",
+        "lmove",
+        "blmove",
+        "xreadgroup",
+        "eval",
+        "evalsha",
+        "fcall",
+    )
+)
 
 
 def text(word: Any) -> str:
@@ -46,6 +59,14 @@ def changes_settings(args: Args) -> bool:
         "function restore",
     )
     return name in ("acl setuser", "acl deluser", "script flush", *changes_libraries)
+
+
+def may_pop(args: Args) -> bool:
+    """Find the commands that may return what they remove or move. No flag says so."""
+    name = text(args[0]).lower()
+    if name == "set":
+        return any(text(option).lower() == "get" for option in args[3:])
+    return "pop" in name or name in OTHER_POPS
 
 
 def option_at(args: Args, option: str) -> int:

@@ -62,7 +62,7 @@ func (q *partitionQueue) end(r *request, cause error) {
 		s := resolution{client: q.client, request: r, cause: cause, key: bytes.Clone(r.key), id: bytes.Clone(r.id), ownID: r.idKind == ownID}
 		s.behind = r.fencesBehind()
 		s.fetch = newRepeat(r.wire, r.id, r.slot, r.commands)
-		s.fetch.guarded, s.fetch.inPieces = r.guarded, r.inPieces
+		s.fetch.guarded, s.fetch.inPieces, s.fetch.pop = r.guarded, r.inPieces, r.pop
 		go s.run(ctx)
 	}
 }
