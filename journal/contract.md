@@ -30,7 +30,7 @@ Recording it is exact, and can refuse a busy shared connection for good. No exac
 | Stop recording followers after a while | A write can pass a refused one |
 | **Drain** (chosen): after 250 ms of followers alone, keep all replies and refuse all input until nothing is unanswered | Commands to other partitions are refused for about one commit |
 
-The drain is a third time constant beside the two deadlines. It decides only when a connection is served again, and never lets a command pass.
+The drain is a third time constant beside the two deadlines. It decides only when a connection is served again, and never lets a command pass. *It [once did](bugs/write-passes-after-a-drain.md), and it now [waits for its partition](bugs/drain-refuses-healthy-reads.md).*
 At first its 250 ms ran by the clock, so it refused what was left of the input that had piled up behind a stuck write. They now run by when the followers arrived.
 One connection sent a gateway 1,300 to 6,300 `GET`s a second, and 600 `INCR`s to a paused primary, on a busy machine. Of the `GET`s, 17% and 19% were refused before, and 0, 0, 0 and 0.4% after. Those that arrive during a drain still are.
 
@@ -96,11 +96,11 @@ The machine was too crowded to compare CPU time. These are the statements that `
 ## What is not exact
 
 - A refusal may lie in the kernel, since its client does not read. If the server is then frozen, it can't tell whether input came before that refusal left, and takes it for new.
-- A node or gateway that resumes after a pause can start a held write before its event loop has seen the hang-up.
+- A node or gateway that resumes after a pause could start a held write before its event loop had seen the hang-up. It now needs [a lease](old-writes.md).
 - A node [refuses a gateway's write that it reads too late](bugs/late-cancel.md), but a cancel can still lose the race in the cases on that page.
-- A message that the relay already has is not recalled, so it may be sent after its `UNKNOWN`, or after its client has left.
+- A message that the relay already had was not recalled. It [now is](bugs/late-message.md).
 - The portable transport can't see what TLS has buffered. It takes a full read for a sign of more input, and dates input by when it was read.
-- At a gateway, an `XREADGROUP` without `BLOCK` that no plain write precedes is awaited like a lone pop, and so for as long as an outage lasts. A change of users and `SCRIPT FLUSH` keep their own timeouts. Nothing behind any of them starts meanwhile.
+- At a gateway, an `XREADGROUP` without `BLOCK` that no plain write precedes is awaited like a lone pop, and so for as long as an outage lasts, [unless input follows it](bugs/group-read-outlasts-its-pipeline.md). A change of users and `SCRIPT FLUSH` keep their own timeouts. Nothing behind any of them starts meanwhile.
 - A pop that [can no longer be withdrawn](bugs/pipelined-pops-cut-off.md) keeps its pipeline waiting, since rule 3 comes first. A block that pops and publishes does so for 4 s.
 - A `SLOWLOG` that answers without some nodes counts as progress, so a write behind it gets its own 1.5 s.
 

@@ -47,4 +47,4 @@ It has no blocks across slots, which `blocksim` covers, and no blocking commands
 
 **What it found.** [A delayed first attempt can run out of turn](bugs/late-first-attempt.md), which is fixed.
 And twice in about 8,000 seeds, a stream's write ran although the pop before it never did. Both were in doubt, and both callers were told so. The driver had resolved the pop on a new connection, and the old one's packets then arrived: the pop got `IDREUSED`, which stops nothing.
-Nothing is lost or repeated, so the check allows it. Fencing the later writes first would close it.
+Nothing is lost or repeated, so the check allows it. Fencing the later writes first would close it. *It is [closed now](bugs/write-behind-a-fenced-pop.md).*

@@ -1,5 +1,7 @@
 # L68: a push passes a stopped `SORT ... STORE` of the list that is pushed to
 
+*The gateway kept this fault for a push to another partition, until [only trims took a push's stage](push-passes-its-data.md).*
+
 **Closed.** An `APPEND` that outgrows its value now counts as stopped by a limit. The `SORT` forms are within one partition, which [the contract](../contract.md) states as a limit. Their test showed the fault only by chance, and is gone.
 
 **Open.** **Found by** the tester of [N47](N47.md)'s fix, 3 times in 3 for each form.

@@ -1,5 +1,7 @@
 # A gateway's write starts late, since its cancel is stuck behind other writes
 
+*The time is now asked again as a write enters the log, under [a lease](../old-writes.md). That closes the last two races below, and cuts the first to 0.25 s.*
+
 Release 0.4.0 does the same.
 
 **How it showed.** All nodes are paused for 3 s, so there is no failover. Twenty clients each send an `INCR` to a gateway, and leave 0.2 s later. Meanwhile others send writes to the same partition.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -40,4 +41,16 @@ func TestChainOfRefusalsSparesOtherPartitionsWhileItsOwnIsDown(t *testing.T) {
 	}
 	release()
 	c.expect(`"`, "-")
+}
+
+func TestCommandsThatSpanPartitionsDoNotPassARedirect(t *testing.T) {
+	t.Parallel()
+	f, c := startPlain(t)
+	f.backend.endWith("a", call.Moved)
+	c.send("SET a 1", "FLUSHALL")
+	c.expect("-MOVED", "-TRYAGAIN")
+	c.send("TALLOW PIPELINE 2", "SET a 1")
+	c.expect("+OK", "-MOVED")
+	f.backend.change(func() { clear(f.backend.outcomes) }) // as at an edge, whose core never hears of a redirect
+	c.converse(fmt.Sprint("TALLOW PARTITION ", partitionOf("a"), " DBSIZE"), "-MOVED")
 }
