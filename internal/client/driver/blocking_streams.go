@@ -95,7 +95,7 @@ func (b *blockingPop) readOvertaking(ctx context.Context) (Reply, error) {
 	b.deadline = now()
 	for _, from := range b.sources() {
 		switch reply, err := b.round(ctx, turns.WaitOneRound, from.key(), from.args); {
-		case mayPass(err):
+		case mayPass(err), errors.Is(err, Error(command.ErrReadTooLate)):
 			return nil, err
 		case err == nil && reply.Len() > 0 && !b.HasVersion:
 			return reply, nil

@@ -68,7 +68,7 @@ type Store struct {
 	sweeps     sweepQueue
 	withBlocks []*Partition // those that mayHaveBlocks
 	lockBytes  lockBytes
-	chosenIDs  stream.History
+	streamIDs  stream.History
 	sharing    *sharing
 	// unlistedHeaders is for any goroutine. It maps record keys to headers: see unlistedHeader.
 	unlistedHeaders sync.Map
@@ -151,6 +151,8 @@ type Partition struct {
 	reapBound reapBound
 	// KeyChanged, if set, is told of each key when it is created and when it is saved, even if that is taken back later.
 	KeyChanged func(name []byte)
+	// notedSince is its time when the node opened or installed it. The store's streamIDs have seen no earlier entry.
+	notedSince int64
 	// warmings counts the chores from warming that have not ended.
 	warmings int
 
@@ -161,8 +163,15 @@ type Partition struct {
 	sharedIsStale bool
 }
 
-// ChosenIDs returns the node's notes of the latest entries that were added to streams under IDs of their clients' choice.
-func (p *Partition) ChosenIDs() *stream.History { return &p.store.chosenIDs }
+// NoteStreamEntry is [stream.History.Note] for the node's notes.
+func (p *Partition) NoteStreamEntry(key []byte, before, id stream.ID, at int64) {
+	p.store.streamIDs.Note(key, before, id, at)
+}
+
+// StreamEndAt is [stream.History.EndAt] for those.
+func (p *Partition) StreamEndAt(key []byte, last stream.ID, at, now int64) (_ stream.ID, isKnown bool) {
+	return p.store.streamIDs.EndAt(key, last, at, now, p.notedSince)
+}
 
 // Partition returns a partition, which is empty if the store has never held it.
 func (s *Store) Partition(id records.PartitionID) *Partition {
@@ -180,6 +189,7 @@ func (s *Store) addPartition(id records.PartitionID) *Partition {
 		s.partitions = append(s.partitions, nil)
 	}
 	s.partitions[id] = &Partition{Partition: s.Store.Partition(id), store: s}
+	s.partitions[id].notedSince = s.partitions[id].State().Time()
 	return s.partitions[id]
 }
 
@@ -198,6 +208,7 @@ func (s *Store) Partitions() iter.Seq[*Partition] {
 func (s *Store) Install(id records.PartitionID, staged *records.Staged, done func()) {
 	s.Store.Install(id, staged, done)
 	p := s.Partition(id)
+	p.notedSince = p.State().Time()
 	p.listBlocks()
 	if p.State().BigKeys > 0 {
 		s.AddChore(p.warming())

@@ -86,6 +86,10 @@ func (x *execution) sequel() []byte {
 // pinned returns a waiting read of streams with each $ replaced by the ID at which its stream ended when the wait began.
 func (x *execution) pinned(cmd *command.Command) *command.Command {
 	return cmd.Pinned(func(key []byte) []byte {
-		return handler.EndOfStreamAt(&x.scope, key, x.reply.Lateness.Began, x.reply.Lateness.Now)
+		end := handler.EndOfStreamAt(&x.scope, key, x.reply.Lateness.Began, x.reply.Lateness.Now)
+		if end == nil {
+			panic(scriptStopped(command.ErrReadTooLate)) // which refuses any call
+		}
+		return end
 	})
 }

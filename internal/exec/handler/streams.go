@@ -60,9 +60,7 @@ func addEntry(c *run) {
 		id := wanted.after(s.Last, c.readClock())
 		c.require(s.Last != stream.MaxID, "ERR The stream has exhausted the last possible ID, unable to add more items")
 		if c.require(s.Last.Before(id), "ERR The ID specified in XADD is equal or smaller than the target stream top item") {
-			if !wanted.anyTime {
-				c.Partition.ChosenIDs().Note(c.args[1], s.Last, id, c.Now)
-			}
+			c.Partition.NoteStreamEntry(c.args[1], s.Last, id, c.Now)
 			c.storeEntry(s, id, fields)
 			s.Trim(options.excess(s))
 			c.streamID(id)

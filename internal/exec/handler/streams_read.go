@@ -145,7 +145,7 @@ func (c *run) deliverAgain(s *stream.Stream, group *stream.Group, consumer *stre
 	}
 }
 
-// EndOfStreamAt returns the ID that $ stood for at some time before now, or stands for if that is zero.
+// EndOfStreamAt returns the ID that $ stood for at some time before now, or stands for if that is zero. It is nil if nobody can tell.
 func EndOfStreamAt(scope *Scope, name []byte, at, now int64) []byte {
 	key := scope.Tx.Key(name)
 	if key.Type() != values.TypeStream {
@@ -154,10 +154,13 @@ func EndOfStreamAt(scope *Scope, name []byte, at, now int64) []byte {
 	s := key.OpenStream()
 	end := startOfRead(s, []byte("$"))
 	s.Close()
-	if at != 0 {
-		end = scope.Partition.ChosenIDs().EndAt(name, end, at, now)
+	if at == 0 {
+		return end.Append(nil)
 	}
-	return end.Append(nil)
+	if end, isKnown := scope.Partition.StreamEndAt(name, end, at, now); isKnown {
+		return end.Append(nil)
+	}
+	return nil
 }
 
 var caughtUpReply = resp.AppendNullArray(nil)

@@ -52,6 +52,8 @@ type Conn struct {
 	inputEnded         bool
 	// hasBegun says that the client has sent more than a greeting.
 	hasBegun bool
+	// isGuest says that the connection is beyond the limit, and has not yet shown a ticket.
+	isGuest bool
 
 	// What the next command waits for, if anything: an overload since pushedBackAt, its script, or users that are in doubt.
 	pushedBackAt    time.Duration
@@ -104,6 +106,7 @@ func (w *worker) Open(socket transport.Socket, remote, local net.Addr) transport
 	c.pipe, c.opened, c.session.Connection = c.Pipeline(), c.Now(), c
 	c.handler = w.server.service.Open(c)
 	c.SetHandler(c.handler)
+	c.checkPlace()
 	c.Touch()
 	return endpoint{c}
 }

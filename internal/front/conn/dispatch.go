@@ -16,6 +16,10 @@ import (
 // dispatch starts one command, or reports that it must wait for the calls under way.
 // Args are valid only until it returns.
 func (c *Conn) dispatch(args [][]byte) (started bool) {
+	if c.isGuest {
+		c.screenGuest(args)
+		return true
+	}
 	if c.pushes.IsRelay() {
 		c.pushes.QueueForHub(args)
 		return true

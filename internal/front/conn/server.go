@@ -21,6 +21,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -35,6 +36,9 @@ import (
 
 // A Server serves clients on behalf of a [Service].
 type Server struct {
+	// hasHadShards spares a server without shard subscriptions a visit to each connection at each move.
+	hasHadShards atomic.Bool
+
 	config     Config
 	service    Service
 	transport  *transport.Server
@@ -61,7 +65,8 @@ func NewServer(config Config, service Service) *Server {
 	}
 	s.transport = transport.NewServer(transport.Config{
 		NewWorker: s.newWorker, TLS: config.TLS, Loops: config.Loops, Host: config.Host, Portable: config.Portable,
-		MostConnections: s.mostConnections, Rejection: "-ERR max number of clients reached\r\n", Clock: s.clock, Complain: s.complain,
+		MostConnections: s.mostConnections, Rejection: "-" + errFull + "\r\n", AwaitsMember: config.Users.AwaitsHolder,
+		Clock: s.clock, Complain: s.complain,
 	})
 	s.stats = stats.NewRecorder(config.Loops, s.gauges)
 	config.Users.Enforce = s.enforceUsers

@@ -3,11 +3,13 @@ package conn
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"lanternfall.example/tallow/internal/front/access"
 	"lanternfall.example/tallow/internal/front/admin"
 	"lanternfall.example/tallow/internal/front/pipeline"
 	"lanternfall.example/tallow/internal/front/subscriber"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/pubsub"
@@ -34,6 +36,21 @@ func (c *Conn) evictSubscriber(cause error) {
 	if c.state < orphaned {
 		c.evict(cause.Error())
 	}
+}
+
+// EndShardSubscriptions closes each connection that has a shard channel whose slot has left the node, as its client's host sees
+// that. ioredis subscribes again at the slot's next node, and would hear every message twice. Redis Cluster pushes a
+// "sunsubscribe" instead, but go-redis and redis-py then hear nothing more, while every library recovers a lost connection.
+func (s *Server) EndShardSubscriptions(hasLeft func(host string, slot clustermap.Slot) bool) {
+	if !s.hasHadShards.Load() {
+		return
+	}
+	s.visitAll(func(c *Conn) {
+		isGone := func(topic pubsub.Topic) bool { return hasLeft(c.session.Host(), clustermap.SlotOf(topic.Name)) }
+		if c.isSubscriber() && slices.ContainsFunc(c.pushes.TopicsOf(pubsub.Shard), isGone) {
+			c.stopReading()
+		}
+	})
 }
 
 // runPubSub runs a command that is marked PubSub, outside a block.
@@ -83,6 +100,9 @@ func (c *Conn) subscribe(op *Call, change subscriber.Change) {
 	}
 	p, ctx, sitsOut, server := c.openPushes(op), c.UntilHangUp(), c.sitsOutOutages(), c.worker.server
 	added, reply := p.Subscribe(change)
+	if p.Count(pubsub.Shard) > 0 {
+		server.hasHadShards.Store(true)
+	}
 	op.HoldBackLaterCommands()
 	go func() {
 		err := p.Register(ctx, added, func() bool { return sitsOut && !server.host.Draining.Load() })

@@ -33,6 +33,19 @@ type hotPartition struct {
 	relayed, redirects bool
 }
 
+// covers reports whether clients are shown an edge for one of its slots.
+func (p *hotPartition) covers(slot clustermap.Slot) bool {
+	return len(p.open) > 0 && (!p.hasSpared || slot != p.spared)
+}
+
+// edgeOf returns zero if none is open.
+func (p *hotPartition) edgeOf(host string) clustermap.NodeID {
+	if len(p.open) == 0 {
+		return 0
+	}
+	return slices.MinFunc(p.open, topology.Preference(topology.LotOf(host)))
+}
+
 func (all *hotPartitions) list() hotPartitions {
 	if all == nil {
 		return nil
@@ -61,6 +74,8 @@ type Reach struct {
 type guardedReach struct {
 	sync.Mutex
 	Reach
+	// shown is as of the latest map and Reach.
+	shown shownSlots
 }
 
 // NoteReach is told of each review of the edges.
@@ -78,17 +93,18 @@ func (s *Server) followHotSlots() {
 	s.reach.Lock()
 	defer s.reach.Unlock()
 	layout := s.currentMap()
-	if len(layout.Hot) == 0 {
-		s.hot.Store(nil)
-		return
-	}
 	var all hotPartitions
 	for _, hot := range layout.Hot {
 		if id := layout.PartitionOf(hot.Slot).ID; all.find(id) < 0 {
 			all = append(all, newHotPartition(layout, id, s.backend.Self(), s.reach.Reach))
 		}
 	}
-	s.hot.Store(&all)
+	if len(all) > 0 {
+		s.hot.Store(&all)
+	} else {
+		s.hot.Store(nil)
+	}
+	s.followShare(layout, all)
 }
 
 func newHotPartition(layout *clustermap.Map, id clustermap.PartitionID, self clustermap.NodeID, reach Reach) hotPartition {
@@ -126,16 +142,10 @@ func (h *handler) currentRouting() *routing {
 	if all := h.server.hot.Load(); all != r.of {
 		r.of, r.edges = all, make([]clustermap.NodeID, len(all.list()))
 		for i, hot := range all.list() {
-			if len(hot.open) > 0 {
-				r.edges[i] = slices.MinFunc(hot.open, h.preference())
-			}
+			r.edges[i] = hot.edgeOf(h.conn.Session().Host())
 		}
 	}
 	return r
-}
-
-func (h *handler) preference() func(a, b clustermap.NodeID) int {
-	return topology.Preference(topology.LotOf(h.conn.Session().Host()))
 }
 
 // detours returns those that the connection is to be shown.
@@ -161,13 +171,13 @@ func (h *handler) detourFor(slot clustermap.Slot, relays bool) clustermap.NodeID
 		return 0
 	}
 	switch hot, edge := &(*r.of)[i], r.edges[i]; {
-	case !hot.redirects || edge == self || hot.hasSpared && slot == hot.spared:
+	case !hot.redirects || edge == self || !hot.covers(slot):
 		return 0
 	case !relays:
 		return edge
 	// An edge passes a client on only to one that it prefers, so two with different maps can't send it to each other. It does so
 	// once, since they may also see different addresses for it, as behind some NATs.
-	case r.passedOn[slot] == hot.opened || h.preference()(edge, self) > 0:
+	case r.passedOn[slot] == hot.opened || topology.Preference(topology.LotOf(h.conn.Session().Host()))(edge, self) > 0:
 		return 0
 	default:
 		if r.passedOn == nil {

@@ -64,12 +64,13 @@ func (s *Subscriber) Count(kind pubsub.Kind) int { return len(s.names[kind]) }
 // Topics returns all of them.
 func (s *Subscriber) Topics() (all []pubsub.Topic) {
 	for kind := range s.names {
-		all = append(all, s.topicsOf(kind)...)
+		all = append(all, s.TopicsOf(kind)...)
 	}
 	return all
 }
 
-func (s *Subscriber) topicsOf(kind pubsub.Kind) []pubsub.Topic {
+// TopicsOf returns those of one kind.
+func (s *Subscriber) TopicsOf(kind pubsub.Kind) []pubsub.Topic {
 	return toTopics(kind, slices.Sorted(maps.Keys(s.names[kind])))
 }
 
@@ -149,7 +150,7 @@ func (s *Subscriber) Register(ctx context.Context, topics []pubsub.Topic, isPati
 func (s *Subscriber) Unsubscribe(change Change) (reply []byte) {
 	topics := change.topics
 	if len(topics) == 0 {
-		topics = s.topicsOf(change.kind)
+		topics = s.TopicsOf(change.kind)
 	}
 	var confirmations []byte
 	for _, topic := range topics {

@@ -19,6 +19,8 @@ const (
 	// maxRejecting bounds the descriptors of clients that are being turned away, and rejectTimeout their time.
 	maxRejecting  = 16
 	rejectTimeout = time.Second
+	// mostSparePlaces is a few for each edge that a slot can have.
+	mostSparePlaces = 256
 	// searchPause is the least time between two searches of all connections for idle ones.
 	searchPause = 100 * time.Millisecond
 )
@@ -123,10 +125,22 @@ func (s *Server) findPlace(ctx context.Context) bool {
 	return true
 }
 
-// reject turns a client away. In a flood it does not wait for the client to read why.
-func (s *Server) reject(socket net.Conn) {
+// hasSparePlace keeps the spare ones to a share of the limit, which may be one of open files.
+func (s *Server) hasSparePlace() bool {
+	most := s.config.MostConnections()
+	spare := min(maxRejecting+most/4, mostSparePlaces)
+	return s.config.AwaitsMember != nil && s.connections.Load() < int64(most+spare) && s.config.AwaitsMember()
+}
+
+// NoteRejection counts a client that has been turned away.
+func (s *Server) NoteRejection() {
 	s.rejected.Add(1)
 	s.config.Complain("refused a client at the connection limit", "limit", s.config.MostConnections())
+}
+
+// reject turns a client away. In a flood it does not wait for the client to read why.
+func (s *Server) reject(socket net.Conn) {
+	s.NoteRejection()
 	select {
 	case s.rejecting <- struct{}{}:
 		go func() {

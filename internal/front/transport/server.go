@@ -26,6 +26,9 @@ type Config struct {
 	// MostConnections is asked at each accept. A connection beyond it takes the place of an idle one, or else is sent Rejection.
 	MostConnections func() int
 	Rejection       string
+	// AwaitsMember, if set, reports whether one of the cluster's own processes is about to connect. A few connections
+	// beyond the limit are then opened all the same, and their Clients must close those that turn out to be others.
+	AwaitsMember func() bool
 	// Loops is the number of event loops.
 	Loops int
 	// Host, if set, runs the event loops: on its own goroutine while it has time for them, and else on its socket threads.
@@ -89,7 +92,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, drain func())
 			time.Sleep(acceptPause)
 		case s.closed.Load():
 			_ = socket.Close()
-		case s.findPlace(ctx):
+		case s.findPlace(ctx) || s.hasSparePlace():
 			s.accepted.Add(1)
 			s.connections.Add(1)
 			adoptions.Go(func() { s.handOver(life, carrier, socket) })

@@ -29,6 +29,14 @@ func (d *Directory) NewTicket(holder string, isAdmitted func() bool) string {
 	return ticket
 }
 
+// AwaitsHolder reports whether a ticket has been given out, and not used yet.
+func (d *Directory) AwaitsHolder() bool {
+	for range d.tickets.Range {
+		return true
+	}
+	return false
+}
+
 // Redeem uses up a ticket, and returns the user as whom it logs in, and its test of admission. It returns nil for any other login.
 func (d *Directory) Redeem(name string, password []byte) (holder *acl.User, isAdmitted func() bool) {
 	if name == TicketUser {

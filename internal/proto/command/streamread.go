@@ -126,6 +126,9 @@ func (c *Command) Pinned(end func(key []byte) []byte) *Command {
 	return &pinned
 }
 
+// ErrReadTooLate refuses a read of $ whose primary has no note of every entry since the read began. A repeat would skip those.
+const ErrReadTooLate Error = "ERR this read of $ has reached its primary too late to tell which entries are new to it; read from an ID instead"
+
 // Waits reports whether the command, if it is in no block or script, may wait for its keys.
 func (c *Command) Waits() bool {
 	return c.Spec.Is(Blocks) && (!c.Spec.Is(ReadsStreams) || c.StreamRead().Timeout != 0)

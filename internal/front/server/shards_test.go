@@ -1,0 +1,39 @@
+package server
+
+import (
+	"testing"
+
+	"lanternfall.example/tallow/internal/front/conn"
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/pubsub"
+)
+
+// ioredis subscribes at the slot's next node, and counts on the last one to have ended the subscription.
+func TestShardSubscriberIsDisconnectedWhenItsSlotLeaves(t *testing.T) {
+	lead := func(own bool) func(*fixture) {
+		return func(f *fixture) {
+			f.backend.lead("news", own)
+			f.NoteMap(nil, f.backend.Map())
+		}
+	}
+	toEdge := func(f *fixture) { f.openEdges(map[string][]clustermap.NodeID{"news": {3}}) }
+	for name, leave := range map[string]func(*fixture){"a move": lead(false), "an edge": toEdge} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, variants[0], conn.Config{Relay: pubsub.NewRelay(t.Context(), newsOnly{t.Context()})}, newFakeBackend())
+			lead(true)(f)
+			sharded, ordinary := f.dial(), f.dial()
+			sharded.converse("SSUBSCRIBE news", `*["ssubscribe"`)
+			ordinary.converse("SUBSCRIBE news", `*["subscribe"`)
+			leave(f)
+			sharded.expectEnd()
+
+			// A client that subscribes at another node than the slot's does not go by the table.
+			late := f.dial()
+			late.converse("SSUBSCRIBE news", `*["ssubscribe"`)
+			f.backend.lead("b", false)
+			f.NoteMap(nil, f.backend.Map())
+			late.converse("PING", `*["pong"`, "PING", `*["pong"`)
+			ordinary.converse("PING", `*["pong"`)
+		})
+	}
+}
