@@ -2,7 +2,7 @@
 
 **The notes described below are gone.** The primary now [finds a stream's earlier end by its IDs](../waiter-order.md#two-limits) (`TestALateReadFromNowStartsWhereItsStreamEndedWhenItBegan`).
 
-**Still open.** An ID that a client chose carries no date. A node remembers the latest 65,536 such entries, and none from before its start or its snapshot. A fix would store the date in the stream's pages.
+A read that is older than the notes of other IDs [is now refused](late-read-skips-an-entry.md), which closes this bug.
 
 **Found by** a tester of the clients. An `XREAD BLOCK` with `$` that began while the primary was frozen missed an entry that was added seconds later.
 

@@ -14,3 +14,7 @@
 An edge can't tell whether its client also asks the primary. If it does, a scan gives it those keys twice, as a scan may. At first `KEYS` did so too. It now gets that `MOVED`, which a client that asks only that node can follow, and which is an error for one that asks all. No list of keys is right for both. Patterns without that tag, and `DBSIZE`, count each key once.
 
 **Test.** `TestEdgeWalksItsSlotForAPatternWithItsTag`.
+
+## Why `KEYS` still fails
+
+Now that a host has one table, the edge could answer and the primary stay empty. But three clients of one host send the same bytes: one with fresh slots that asks only the edge, one with old slots that asks only the primary, and one that asks both. If the first two get the keys, the third gets them twice. So one of the three gets too few keys, too many, or an error, and only the error is no wrong answer. `TestOpenBugKeysOfAHotSlotFailsAtItsEdge` shows it.

@@ -1,11 +1,14 @@
 package server
 
 import (
+	"errors"
 	"testing"
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/pubsub"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // ioredis subscribes at the slot's next node, and counts on the last one to have ended the subscription.
@@ -36,4 +39,21 @@ func TestShardSubscriberIsDisconnectedWhenItsSlotLeaves(t *testing.T) {
 			ordinary.converse("PING", `*["pong"`)
 		})
 	}
+}
+
+// Its library will subscribe at the slot's node too, once it has fetched the slots again.
+func TestOpenBugShardSubscriberWithOldSlotsIsKept(t *testing.T) {
+	f := start(t, variants[0], conn.Config{Relay: pubsub.NewRelay(t.Context(), newsOnly{t.Context()})}, newFakeBackend())
+	c := f.dial()
+	f.backend.lead("news", true)
+	f.NoteMap(nil, f.backend.Map())
+	c.converse("CLUSTER SLOTS", "*")
+	f.backend.lead("news", false)
+	f.NoteMap(nil, f.backend.Map())
+	c.converse("PING", "+PONG")
+	var symptom error
+	if c.send("SSUBSCRIBE news"); c.read().Kind != resp.Error {
+		symptom = errors.New("the slot's former node has taken the subscription")
+	}
+	knownbug.Expect(t, "shard-messages-twice", symptom)
 }

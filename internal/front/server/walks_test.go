@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -53,6 +54,33 @@ func TestWalkFailsForAClientThatLacksANode(t *testing.T) {
 		informed.converse(walk, reply) // which leaves the refusal to the client that needs it
 		f.dial().converse(walk, "-CLUSTERDOWN", "CLUSTER SLOTS", "*", walk, reply)
 	}
+}
+
+func TestOpenBugFreshClientUsesUpTheRefusalOfAStaleOne(t *testing.T) {
+	f, stale := startPlain(t)
+	failBack := f.backend.leadAll()
+	stale.converse("CLUSTER SLOTS", "*")
+	failBack()
+	f.letPass(longestRound)
+	f.dial().converse("CLUSTER SLOTS", "*", "KEYS *", "-CLUSTERDOWN", "KEYS *", "*[]")
+	var symptom error
+	if stale.send("KEYS *"); stale.read().Kind != resp.Error {
+		symptom = errors.New("a client that lacks node 2 has walked the keys with no error")
+	}
+	knownbug.Expect(t, "B21", symptom)
+}
+
+func TestOpenBugKeysOfAHotSlotFailsAtItsEdge(t *testing.T) {
+	f, c := startPlain(t)
+	f.backend.lead("b", false)
+	f.openEdges(map[string][]clustermap.NodeID{"b": {1}})
+	f.letPass(longestScan)
+	var symptom error
+	c.send("KEYS {b}*")
+	if reply := c.read(); reply.Kind == resp.Error {
+		symptom = errors.New(reply.Text())
+	}
+	knownbug.Expect(t, "tagged-scan-at-an-edge", symptom)
 }
 
 func TestScanFailsOnceAPartitionHasChangedHands(t *testing.T) {

@@ -43,6 +43,34 @@ func TestALateReadFromNowStartsWhereItsStreamEndedWhenItBegan(t *testing.T) {
 	}
 }
 
+// The pauses are those of the test above.
+func TestALateReadFromNowIsExactOrRefused(t *testing.T) {
+	r := startQueueRig(t)
+	ahead := time.Now().Add(time.Hour).UnixMilli()
+	r.expect(fmt.Sprintf(`"%d-0"`, ahead), "XADD", "q", ahead, "name", "old")
+	time.Sleep(300 * time.Millisecond)
+	began := time.Now()
+	time.Sleep(2 * time.Second)
+	r.expect(fmt.Sprintf(`"%d-1"`, ahead), "XADD", "q", "*", "name", "new")
+	read := func() string {
+		return r.startWorker(r.Gateway, fmt.Sprint("TALLOW PARK POP ", time.Since(began).Microseconds(), " 0 XREAD COUNT 1 BLOCK 0 STREAMS q $")).reply()
+	}
+	if reply := read(); !strings.Contains(reply, "new") {
+		t.Errorf("a reader that began before a generated ID which is ahead got %s", reply)
+	}
+
+	// Entries of another stream push its note out.
+	const script = "for n = 1, 1000 do redis.call('XADD', KEYS[1], 'MAXLEN', 1, '1-*', 'n', n) end"
+	for range 66 {
+		if _, err := r.client.Do(t.Context(), "EVAL", script, 1, "{q}other"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if reply := read(); !strings.Contains(reply, "too late") {
+		t.Errorf("a reader that is older than the notes got %s", reply)
+	}
+}
+
 func TestAReadFromNowLacksTheEntryThatPrecedesItInItsPipeline(t *testing.T) {
 	r := startQueueRig(t)
 	r.expect(`"1-1"`, "XADD", "q", "1-1", "job", "old")
