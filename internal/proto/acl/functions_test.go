@@ -26,3 +26,18 @@ func TestARuleAboutFunctionsHoldsOrIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// Only the ASCII space parts a selector's rules, so a pattern may have any other.
+func TestAStoredUserHasTheRulesThatItWasGiven(t *testing.T) {
+	for _, pattern := range []string{"~guild\u3000one:*", "~guild\u00a0allkeys", "&news\u0085+@all", "~(a)", "~-function|x"} {
+		given, err := acl.NewUser("u", "on", pattern, "(+get "+pattern+")")
+		if err != nil {
+			t.Fatal(err)
+		}
+		var stored clustermap.Users
+		stored.Add(clustermap.UserRecord{Name: "u", Rules: []string{"on", pattern, "(+get " + pattern + ")"}})
+		if table, err := (acl.Table{}).DecodePart(stored); err != nil || table["u"].String() != given.String() {
+			t.Errorf("%q was read as %q, with %v", given, table["u"], err)
+		}
+	}
+}

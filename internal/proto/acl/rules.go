@@ -138,7 +138,7 @@ var functionSpec = Named("function").Spec
 func withoutVoidRules(rules []string) (kept []string) {
 	for _, rule := range rules {
 		if inner, isSelector := strings.CutPrefix(rule, "("); isSelector {
-			kept = append(kept, "("+strings.Join(withoutVoidRules(strings.Fields(strings.TrimSuffix(inner, ")"))), " ")+")")
+			kept = append(kept, "("+strings.Join(withoutVoidRules(splitSelector(strings.TrimSuffix(inner, ")"))), " ")+")")
 			continue
 		}
 		name, word, hasWord := strings.Cut(strings.TrimLeft(rule, "+-"), "|")

@@ -122,9 +122,14 @@ func (u *User) apply(rule string) error {
 	return nil
 }
 
+// splitSelector returns the rules between a selector's parentheses. Any space but that of ASCII belongs to a pattern.
+func splitSelector(rules string) []string {
+	return strings.FieldsFunc(rules, func(r rune) bool { return r == ' ' })
+}
+
 func (u *User) addSelector(rules string) error {
 	var s selector
-	for rule := range strings.FieldsFuncSeq(rules, func(r rune) bool { return r == ' ' }) {
+	for _, rule := range splitSelector(rules) {
 		if err := s.apply(rule); err != nil {
 			return err
 		}
