@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"strings"
 
 	"lanternfall.example/tallow/internal/base/buffers"
 	"lanternfall.example/tallow/internal/client/driver"
@@ -77,7 +78,7 @@ func (h *handler) claimAndSend(s *split, requestID []byte) {
 			switch err := claim.Err(); {
 			case err == nil:
 				h.sendParts(s, [][]byte{[]byte("ONCE"), sentID})
-			case len(claimID) > len(id.Text) && err.Error() == "ERR "+requestid.ErrMalformed.Error(): // the cluster is below clustermap.Level7
+			case len(claimID) > len(id.Text) && strings.HasPrefix(err.Error(), "ERR invalid request ID"): // the cluster is below clustermap.Level7
 				claimUnder(id.Text, partsID)
 			default:
 				s.release()
