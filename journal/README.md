@@ -143,6 +143,7 @@ The sections below list every page by topic. [bugs/](bugs) has a page for each b
 - [briefings](briefings.md): What a script learns of subscribers travels in its entry.
 - [script-meter](script-meter.md): A script's work is made to fit its price, since old logs keep the old prices.
 - [blocking-pops](blocking-pops.md): A pop waits at the primary, and is logged right behind the push.
+- [lone-shares](lone-shares.md): Only listed commands share a key, and any other open share holds its keys alone.
 - [waiter-order](waiter-order.md): The primary runs Valkey's loop on a forecast of the log's end, and pauses where it can't forecast.
 - [provisional-pops](provisional-pops.md): A plain pop locks its key until the owner of the socket commits or withdraws it.
 - [released-replies](released-replies.md): A pop whose reply was never released can be withdrawn by anyone.

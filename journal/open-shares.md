@@ -2,6 +2,8 @@
 
 The blocks of one board share their locks, and run in the order of its log. `proto/twophase/doc.go` has the rules, G1 to G9.
 
+Since level 7, [only listed commands](lone-shares.md) share a key.
+
 ## The problem
 
 A share voted with its replies, so it needed its keys to itself, and a lock passed on in two commits. The benchmark drew players evenly and never saw that. With one player in a fifth of the matches, they queued without end. A second hot board could not be locked at all, so a match on the boards of the day, the week and the season got `ERR`.

@@ -58,6 +58,8 @@ A tester then had 200 connections pipeline 10 scripts each beside one idle worke
   One pipeline keeps the exact order, so 10 of 500 scripts take 1.9 s, against 0.2.
 - `ZADD`s of different pipelines go ahead of the waiters that they have woken. None has been answered, so the outcome is Valkey's for another order of arrival.
 
+**Both changes have been taken back,** since each [gave wrong answers](bugs/script-or-zadd-passes-a-waiter.md).
+
 The code has also grown, from 1,020 lines to 1,400.
 
 ## Two limits

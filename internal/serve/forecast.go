@@ -163,9 +163,6 @@ func (a *admission) forecast(c *call.Call, seq clustermap.Seq, isSure bool) {
 			default:
 				l.stock, l.isExact = call.Stock{}, false
 			}
-			if k := l.keyCluster(); k.awaited == 0 && len(l.sleepers) > 0 && c.Step == nil && c.RunsScripts() {
-				k.firstScript = seq
-			}
 			ws.await(l, seq)
 		}
 	}
@@ -238,8 +235,7 @@ func (a *admission) forgetStocks() {
 	}
 	end := a.replica.End().Seq
 	for _, l := range a.waiters.allLines() {
-		k := l.keyCluster()
-		l.lastWrite, l.readsFollow, k.awaited, k.firstScript = min(l.lastWrite, end), 0, 0, 0
+		l.lastWrite, l.readsFollow, l.keyCluster().awaited = min(l.lastWrite, end), 0, 0
 		a.waiters.doubt(l)
 	}
 }

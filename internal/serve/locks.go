@@ -117,6 +117,9 @@ func (a *admission) waitingVisitor(p *pending, logged bool) twophase.Visitor {
 	if p.Call.Step == nil && p.Wait == nil {
 		v.ArrivedAfter = a.arrivedAfter(p)
 	}
+	if a.waiters != nil {
+		a.limitSharing(p, &v)
+	}
 	return v
 }
 
@@ -184,6 +187,9 @@ func (a *admission) judgeLocks(p *pending, logged bool) twophase.Verdict {
 // noteStep follows the logging of a step. A Finish lets the next in line be logged right behind it.
 func (a *admission) noteStep(p *pending) {
 	visitor := a.visitor(p, true)
+	if a.waiters != nil && visitor.Opens() {
+		a.noteOpenShare(visitor.Call)
+	}
 	a.currentGate().NoteLogged(p.at.Seq, &visitor)
 	if kind := visitor.Step.Kind; kind == twophase.Prepare || kind == twophase.Finish {
 		a.replica.lead.heat.locking++

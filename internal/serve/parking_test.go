@@ -124,25 +124,20 @@ func TestOnlyAWaitersKeysWaitForAScriptThatMayFeedIt(t *testing.T) {
 	p.expectEnded(t, script, push, w[1], update, w[0], removal, sibling)
 }
 
-func TestScriptsOfDifferentPipelinesShareACommitBesideAnIdleWorker(t *testing.T) {
+func TestNoScriptPassesTheWaiterThatAnotherHasFed(t *testing.T) {
 	p, w := parkWaiters("BLPOP q 0")
-	const script = "EVAL return 1 q"
-	first := p.do(script, nil)
-	behind, other := p.do(script, first), p.do(script, nil)
-	if !other.Logged || behind.Logged {
-		t.Fatalf("another client's script is logged: %t, and the next of the same pipeline: %t", other.Logged, behind.Logged)
-	}
-	p.expectEnded(t, first, other, w[0], behind)
+	first, other := p.do("EVAL return 1 q", nil), p.do("EVAL return 1 q", nil)
+	p.expectEnded(t, first, w[0], other)
 }
 
-func TestZaddsOfDifferentPipelinesDoNotEachWaitForAVerdict(t *testing.T) {
-	p, waiters := parkWaiters("BZPOPMIN z 0", "BZPOPMIN z 0", "BZPOPMIN z 0")
+// It could give the same member another score, and the second waiter would then get nothing.
+func TestNoZaddPassesTheWaiterThatAnotherHasFed(t *testing.T) {
+	p, waiters := parkWaiters("BZPOPMIN z 0", "BZPOPMIN z 0")
 	for i, waiter := range waiters {
 		waiter.PopName = fmt.Append(nil, "1-waiter", i)
 	}
-	first := p.do("ZADD z 3 a", nil)
-	if other, behind := p.do("ZADD z 2 b", nil), p.do("ZADD z 1 c", first); !other.Logged || behind.Logged {
-		t.Errorf("another client's ZADD is logged: %t, and the next of the same pipeline: %t", other.Logged, behind.Logged)
+	if first, other := p.do("ZADD z 3 a", nil), p.do("ZADD z 2 a", nil); !first.Logged || other.Logged {
+		t.Errorf("the first ZADD is logged: %t, and another client's: %t", first.Logged, other.Logged)
 	}
 }
 

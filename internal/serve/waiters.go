@@ -75,6 +75,8 @@ type line struct {
 	promises []time.Duration
 	// isWanted says that a request is held until the unlogged waiters are in the log.
 	isWanted bool
+	// isOnlyFed says that the open shares which hold the key do no more than feed its waiters.
+	isOnlyFed bool
 
 	// These say whether it is in keyCluster.ready, waiters.unchecked and waiters.unread.
 	isReady, isUnchecked, isUnread bool
@@ -85,8 +87,8 @@ type keyCluster struct {
 	mergedInto *keyCluster
 	// awaited is an entry that may feed its sleepers in a way that only running it will show, or zero.
 	awaited clustermap.Seq
-	// firstScript is the entry that made it wait, if that runs a script.
-	firstScript clustermap.Seq
+	// isJoint says that it has had more than one key.
+	isJoint bool
 	// ready has the keys that may have something for their sleepers, in the order in which they got it.
 	ready    []*line
 	arrivals []*waiter
@@ -190,7 +192,7 @@ func (ws *waiters) merge(k, other *keyCluster) {
 		return
 	}
 	k.awaited, k.ready = max(k.awaited, other.awaited), append(k.ready, other.ready...)
-	k.arrivals, k.woken = append(k.arrivals, other.arrivals...), append(k.woken, other.woken...)
+	k.arrivals, k.woken, k.isJoint = append(k.arrivals, other.arrivals...), append(k.woken, other.woken...), true
 	if other.isActive {
 		ws.activate(k)
 	}

@@ -37,10 +37,10 @@ func (a *admission) waitersComeBefore(p *pending) bool {
 	for i := range p.Call.Commands {
 		cmd := &p.Call.Commands[i]
 		for _, l := range ws.linesOf(cmd) {
-			if k := l.keyCluster(); !k.isSettled() && !a.joinsScripts(k, p) {
+			if !l.keyCluster().isSettled() {
 				return true
 			}
-			if l.unlogged > 0 && (l.isWanted || p.Call.Step != nil || !a.isBehindWoken(l, cmd, p)) {
+			if l.unlogged > 0 && (l.isWanted || p.Call.Step != nil || !isBehindWoken(l, cmd)) {
 				l.isWanted = true
 				return true
 			}
@@ -49,21 +49,10 @@ func (a *admission) waitersComeBefore(p *pending) bool {
 	return false
 }
 
-// joinsScripts reports whether a script may follow one of another pipeline into the log, although that may feed a waiter.
-// This is the rule's one exception. Most scripts feed nobody, and a key with an idle worker would take only one in each commit.
-func (a *admission) joinsScripts(k *keyCluster, p *pending) bool {
-	r := a.replica
-	return k.firstScript > r.Applied() && p.Write && p.Call.Step == nil && p.Call.RunsScripts() && !r.inflight.followsUnapplied(*p)
-}
-
 // isBehindWoken reports whether a command is a push that changes nothing for the woken waiters, even if it is logged before them.
 // Without this, each push to a busy queue would wait for the verdict on the provisional pop that the last one has fed.
-// A ZADD may change what they get, but only as if it had arrived before the unanswered ones of other clients.
-func (a *admission) isBehindWoken(l *line, push *command.Command, p *pending) bool {
-	r := a.replica
-	kind, _ := push.Push()
-	isConcurrent := kind == "zset" && l.lastWrite > r.Applied() && l.keyCluster().woken[0].state == woken && !r.inflight.followsUnapplied(*p)
-	if kind != "list" && !isConcurrent {
+func isBehindWoken(l *line, push *command.Command) bool {
+	if kind, _ := push.Push(); kind != "list" {
 		return false
 	}
 	for _, w := range l.keyCluster().woken {
@@ -72,7 +61,7 @@ func (a *admission) isBehindWoken(l *line, push *command.Command, p *pending) bo
 		case at < 0, w.peeks():
 		case w.from == nil, at < slices.Index(w.lines, w.from), len(w.lines) > len(w.sources):
 			return false
-		case w.from == l && (w.pop.Count > 1 || kind == "list" && w.pop.AtHead == push.PushesAtHead()):
+		case w.from == l && (w.pop.Count > 1 || w.pop.AtHead == push.PushesAtHead()):
 			return false
 		}
 	}
@@ -80,6 +69,7 @@ func (a *admission) isBehindWoken(l *line, push *command.Command, p *pending) bo
 }
 
 // mayBeAwaited reports whether a woken waiter may itself be waiting for a request, because that leads to the end of a lock.
+// Waiters whose cluster has no locked key get on by themselves, so no step needs to pass them.
 func (a *admission) mayBeAwaited(p *pending) bool {
 	if p.Call.Step == nil {
 		return a.hasOwnLock(p)
@@ -87,8 +77,17 @@ func (a *admission) mayBeAwaited(p *pending) bool {
 	records := a.replica.host.Machine.Blocks(a.replica.id)
 	return settles(p.Request) || slices.ContainsFunc(a.waiters.unchecked, func(l *line) bool {
 		lock := records.LockOn([]byte(l.key))
-		return l.awake > 0 && lock != nil && !lock.IsPop
+		return l.awake > 0 && lock != nil && !lock.IsPop && a.waiters.namesCluster(&p.Call.Call, l.keyCluster())
 	})
+}
+
+func (ws *waiters) namesCluster(c *command.Call, k *keyCluster) bool {
+	for _, l := range ws.awaitedLines(c) {
+		if l.keyCluster() == k {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitsVerdict reports whether the loop has paused for the verdict on a provisional pop.

@@ -1,5 +1,7 @@
 # An open share built without a limit, and stopped its partition
 
+**The flags `Builds` and `Pads` are gone.** [Lists of what is allowed](../lone-shares.md) replaced them, and from level 7 a share with a read that scans holds its keys alone, which ends what was still open below.
+
 **How it showed.** One match added to an absent set while another, on the same board, had `SRANDMEMBER` of it with a count of minus 4e18. All three replicas panicked at the second one's Finish, and the partition stayed down.
 With `SETRANGE` in the first and `LCS` in the second, the Finish filled a table of 225 million cells, which is refused anywhere else. With `DEL` of twelve sets in the first and a far `SETRANGE` of each in the second, it padded 396 MB. Each took one or two tries on real processes. No release had it.
 

@@ -17,6 +17,7 @@
 //     with WATCH, IFVERSION, STRICT, ONCE, SORT, a script or a command across slots always does.
 //   - A command on a key that open shares hold waits only for those that it finds there. Such a block is checked against the
 //     limits before it commits. If a read's reply then grows past 8 MiB, or 64 KiB under a kept ID, that read alone gets OOM.
+//     That can't happen in a share which goes on to write the same key, since such a one holds its keys alone.
 //   - A gateway connection overlaps the blocks of one board with each other and with its other commands. While any is under way,
 //     trades and reading blocks join in, and one that only reads can then get UNKNOWN in a fault. A block with WATCH, a script, a
 //     pop or a command across slots runs alone.

@@ -37,15 +37,32 @@ func (t *Transaction) canOpen() bool { return t.canOpenAt(t.pivotKey) }
 
 // canOpenAt is canOpen for any pivot.
 func (t *Transaction) canOpenAt(pivotKey []byte) bool {
-	if t.isProgram || t.convoy != nil || t.votes || t.mistimed > 0 || !twophase.PadsLittle(t.Commands, clustermap.SlotOf(pivotKey)) {
+	if t.isProgram || t.convoy != nil || t.votes || t.mistimed > 0 || twophase.SharingBeside(pivotKey, t.Commands) == twophase.Votes {
 		return false
 	}
-	for i := range t.Commands {
-		if cmd := &t.Commands[i]; cmd.HasKey && !twophase.MayOpen(cmd) && !command.SameSlot(cmd.Key, pivotKey) {
-			return false
-		}
-	}
 	return !slices.ContainsFunc(t.Watches, func(watch command.Watch) bool { return !command.SameSlot(watch.Key, pivotKey) })
+}
+
+// holdsKeysAlone reports whether one of its open shares would keep other blocks of the same pivot waiting.
+func (t *Transaction) holdsKeysAlone() bool {
+	return twophase.SharingBeside(t.pivotKey, t.Commands) == twophase.Alone
+}
+
+// prefersVotes reports whether the block's replies are better kept at its pivot. A vote can't hold a hot board, so one that needs to stays open.
+func (a *attempt) prefersVotes() bool {
+	return a.hasLongReplies && !slices.ContainsFunc(a.shares[1:], func(s *share) bool { return s.heat >= leastHot })
+}
+
+// votesInstead follows an error for a Prepare, and reports whether the block tries again with votes.
+// A partition below clustermap.Level7 takes an open share with one of that level's commands for malformed.
+func (a *attempt) votesInstead(err error) bool {
+	if !a.isOpen || err.Error() != string(command.ErrBadStep) {
+		return false
+	}
+	a.votes = true
+	a.abortAlone()
+	a.retry(0)
+	return true
 }
 
 // pivotsOnBoard reports whether the pivot's share updates or reads scores.
@@ -75,14 +92,16 @@ func (a *attempt) settleOpenness() (goesOn bool) {
 	} else if !a.isOpen {
 		return true
 	}
-	a.votes = !a.isOpen || a.writes && a.voteBytes > longestOpenReplies // in a pipeline, only open shares may be held before the block's turn
-	return !a.votes && opened == len(a.shares)-1
+	a.votes = !a.isOpen // in a pipeline, only open shares may be held before the block's turn
+	a.hasLongReplies = a.writes && a.voteBytes > longestOpenReplies
+	return !a.votes && !a.prefersVotes() && opened == len(a.shares)-1
 }
 
 // waitInPlace follows the refusal of an open Prepare, and reports whether that now waits. The attempt keeps its other
 // shares, which hold up no block of its own pivot. It may so close a cycle, and then goes about it as any other block would.
+// One that holds keys alone does so from the start.
 func (a *attempt) waitInPlace(s *share) bool {
-	if !a.isOpen || s.waits || a.hasGivenWay {
+	if !a.isOpen || s.waits || a.hasGivenWay || a.holdsKeysAlone() {
 		return false
 	}
 	s.rounds = 0

@@ -39,7 +39,7 @@ func (a *attempt) advance() {
 		case a.prepareStale():
 		case a.isOpen && !a.settleOpenness():
 			a.abortAlone()
-			a.retry(a.pauseUnless(a.votes))
+			a.retry(a.pauseUnless(a.votes || a.prefersVotes()))
 		case a.revote():
 		case !a.isDealt && a.failure == nil:
 			a.resume()
@@ -139,6 +139,9 @@ func (a *attempt) takeVote(s *share, vote twophase.Answer, d Delivery) {
 func (a *attempt) takeError(s *share, err error) {
 	if err == nil {
 		err = errUnanswered
+	}
+	if a.votesInstead(err) {
+		return
 	}
 	if refusalOf(err) == command.Withheld {
 		a.noteRefusal(s.withCure(errorReply(err)))

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -92,5 +93,43 @@ func TestShareThatBuildsFromStoredDataVotes(t *testing.T) {
 		if got := host.sent[0].share.attempt.isOpen; got != isOpen {
 			t.Errorf("%s: its share is open: %t", line, got)
 		}
+	}
+}
+
+func startMatch(boards *Boards, share string) *hastyHost {
+	request := Request{Boards: boards}
+	for text := range strings.SplitSeq("ZINCRBY board 1 m;"+share, ";") {
+		request.Commands = append(request.Commands, *parse(bytes.Fields([]byte(text))))
+	}
+	host := new(hastyHost)
+	New(host, request).Start()
+	return host
+}
+
+// latestAttempt returns the one that has sent the last message.
+func (h *hastyHost) latestAttempt() *attempt { return h.sent[len(h.sent)-1].share.attempt }
+
+func TestBlockWithLongRepliesStaysOpenOnlyToHoldAHotBoard(t *testing.T) {
+	for _, isHot := range []bool{false, true} {
+		boards := new(Boards)
+		if isHot {
+			boards.note([]byte("board"), heatOf(200_000), new(hastyHost).Now())
+			boards.note([]byte("week"), heatOf(100_000), new(hastyHost).Now())
+		}
+		host := startMatch(boards, "ZINCRBY week 1 m; GET {week}profile")
+		s := host.sent[0].share
+		s.attempt.takeVote(s, twophase.Answer{Outcome: twophase.Opened, Reply: make([]byte, longestOpenReplies+1)}, Delivery{})
+		if isOpen := host.latestAttempt().isOpen; isOpen != isHot {
+			t.Errorf("its second board is hot: %t, and it stays open: %t", isHot, isOpen)
+		}
+	}
+}
+
+func TestBlockVotesIfAnOldPartitionCannotOpenIt(t *testing.T) {
+	host := startMatch(nil, "LREM invites 0 bo")
+	first := host.latestAttempt()
+	host.sent[0].Receive(Delivery{Err: command.ErrBadStep})
+	if next := host.latestAttempt(); !first.isOpen || next == first || next.isOpen {
+		t.Errorf("the first attempt is open: %t, another follows: %t, and that is open: %t", first.isOpen, next != first, next.isOpen)
 	}
 }

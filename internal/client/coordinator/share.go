@@ -165,7 +165,7 @@ func (a *attempt) begin() {
 			return
 		}
 		a.avoidCrossing()
-		a.isOpen = canOpen && a.Boards.votingUntil.Load() < a.began.UnixMilli() && a.pivot().isDeferred && !a.reservesPivot() && a.pivotsOnBoard()
+		a.isOpen = canOpen && !a.prefersVotes() && a.Boards.votingUntil.Load() < a.began.UnixMilli() && a.pivot().isDeferred && !a.reservesPivot() && a.pivotsOnBoard()
 	}
 	a.advanceInTurn()
 }

@@ -104,6 +104,8 @@ type Transaction struct {
 	isProgram bool
 	// votes says that its shares must vote, though they could be open.
 	votes bool
+	// hasLongReplies says that the last trials of its open shares have returned more than longestOpenReplies.
+	hasLongReplies bool
 	// scratchName sets the transaction's temporary keys apart, and seeds its scripts. So each attempt is likely to want the same keys.
 	scratchName []byte
 

@@ -75,8 +75,10 @@ func FitsPipeline(c *command.Call) (fits, opens bool) {
 			return false, false
 		}
 	}
-	opens = (&Transaction{Request: Request{Commands: c.Commands}, pivotKey: c.Commands[0].Key}).Opens()
-	return !opens || !isGuarded, opens // nothing may stop a Decide that others follow at once
+	t := &Transaction{Request: Request{Commands: c.Commands}, pivotKey: c.Commands[0].Key}
+	opens = t.Opens()
+	// Nothing may stop a Decide that others follow at once. And a share that is alone could shut out the blocks before its own.
+	return !opens || !isGuarded && !t.holdsKeysAlone(), opens
 }
 
 // waitsForTurn reports whether the attempt must, and then has it go on later.

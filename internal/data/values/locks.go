@@ -137,6 +137,12 @@ func (tx *Tx) Reach(unixMilli int64) (ownTime int64) {
 	return ownTime
 }
 
+// StartOver is RollBack for a call that then runs again, and is charged only for that.
+func (tx *Tx) StartOver() {
+	tx.RollBack()
+	tx.meter = meter{}
+}
+
 // Terms returns those of the entry being applied, as far as the store knows them.
 func (tx *Tx) Terms() twophase.Terms {
 	state := tx.records.State

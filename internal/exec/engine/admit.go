@@ -42,7 +42,7 @@ func (e *Engine) Admit(id clustermap.PartitionID, c *call.Call, now int64, reply
 	}
 	switch {
 	case watchesID(c): // it stores nothing, and must get its answer whatever is short
-		e.idWatches.add(watchNameIn(p, command.ParseIDWatch(c.Commands[0].Args[2])), *digestOf(c))
+		e.idWatches.add(watchNameIn(p, command.ParseIDWatch(c.Commands[0].Args[2])), c)
 		e.grantFor(c, p)
 		return true
 	case c.IDWatch != 0 && !e.idWatches.isInTurn(c, p) && !e.isSettled(c, p, now):

@@ -54,10 +54,10 @@ func (e *Engine) misdated(c *call.Call, p *values.Partition, now int64) command.
 	return ""
 }
 
-// AdmitsID reports whether a request ID is a fresh, dated one that Admit would pass without a look-up.
+// AdmitsID reports whether a request ID is a fresh, dated one that Admit would pass without a look-up, and take no note of.
 func (e *Engine) AdmitsID(id clustermap.PartitionID, requestID []byte, now int64) bool {
 	var parsed requestid.ID
-	if parsed.Set(requestID) != nil || parsed.Keep > 0 || e.isTooFarAhead(parsed.Time, now) {
+	if parsed.Set(requestID) != nil || e.idWatches.dates[parsed.Time] || parsed.Keep > 0 || e.isTooFarAhead(parsed.Time, now) {
 		return false
 	}
 	p := e.store.Partition(id)

@@ -49,7 +49,9 @@ type watchedID struct {
 type idWatches struct {
 	byName map[idWatchName]*idWatch
 	byID   map[idtable.Digest]watchedID
-	until  time.Time
+	// dates has those of the IDs. A write under any other needs no note, which can be told without decoding it.
+	dates map[int64]bool
+	until time.Time
 }
 
 // watchesID reports whether a call is a WATCHID in its proper form: alone, and under a request ID.
@@ -61,12 +63,13 @@ func watchNameIn(p *values.Partition, token uint64) idWatchName {
 	return idWatchName{p.ID(), p.Applied().Epoch, token}
 }
 
-// add puts an ID at the end of a watch, unless it is there already.
-func (w *idWatches) add(name idWatchName, id idtable.Digest) {
+// add puts a call's ID at the end of a watch, unless it is there already.
+func (w *idWatches) add(name idWatchName, c *call.Call) {
 	if w.byID == nil || len(w.byID)+len(w.byName) >= maxWatchedIDs {
-		w.byName, w.byID = map[idWatchName]*idWatch{}, map[idtable.Digest]watchedID{}
+		w.byName, w.byID, w.dates = map[idWatchName]*idWatch{}, map[idtable.Digest]watchedID{}, map[int64]bool{}
 	}
-	w.until = time.Now().Add(idWatchLife)
+	id := *digestOf(c)
+	w.until, w.dates[c.ID.Time] = time.Now().Add(idWatchLife), true
 	watch, earlier := w.byName[name], w.byID[id]
 	if watch == nil {
 		watch = &idWatch{idWatchName: name}

@@ -55,6 +55,8 @@ const (
 	sinceRefusedResendsStop = clustermap.Level6
 	// Every prepared share votes, and has its keys to itself.
 	sinceOpenShares = clustermap.Level6
+	// All open shares of a pivot may hold a key together, whatever their commands.
+	sinceSharesMayBeAlone = clustermap.Level7
 	// A pivot's write may count as of an instant before its Decide, so a reader in between misses it. See trial.go.
 	sincePivotsWriteOnTime = clustermap.Level6
 	// See stackAtLevel5.

@@ -56,7 +56,11 @@ func (x *execution) finishOpenShare(lock *twophase.Lock) (twophase.Outcome, erro
 	id, _ := requestid.Parse(lock.ID) // it has none if the block only reads
 	if lock.ID != nil || lock.Writes || x.reply != nil {
 		adoptShare(x.call, lock)
-		x.tx.AmongShares(lock, ownTime, func() { x.runOpenShare(id.Keep) })
+		if lock.IsAlone {
+			x.runLoneShare(lock, ownTime, replyLimitOfShare(id))
+		} else {
+			x.tx.AmongShares(lock, ownTime, func() { x.runOpenShare(replyLimitOfShare(id)) })
+		}
 	}
 	x.tx.SetBlocks(blocks.WithoutOpen(lock, ownTime))
 	if lock.ID == nil {
@@ -65,17 +69,38 @@ func (x *execution) finishOpenShare(lock *twophase.Lock) (twophase.Outcome, erro
 	return twophase.Done, x.rememberOpenShare(id, lock.HoldsData)
 }
 
+func replyLimitOfShare(id requestid.ID) int {
+	if id.Keep > 0 {
+		return maxKeptReplyBytes
+	}
+	return 2 * twophase.MaxVoteBytes
+}
+
+// runLoneShare runs a share that has held its keys alone, whole and within the limits. Only an expiry can have changed them since
+// its trial. If that takes it past a limit, as when a RENAME no longer replaces a long value, it runs as it was tried instead.
+func (x *execution) runLoneShare(lock *twophase.Lock, ownTime int64, replyLimit int) {
+	defer func() { x.out.Limit, x.metLimit = 0, false }()
+	present, timed := x.tx.Terms(), *lock
+	timed.Version, timed.SetBack = present.Version, present.SetBack
+	for _, timed.OwnTime = range []int64{ownTime, lock.OwnTime} {
+		timed.Clock = timed.Time()
+		x.out.Discard()
+		if x.runShare(&timed, replyLimit) == twophase.Agreed {
+			return
+		}
+		x.tx.StartOver()
+		x.tx.Reach(present.OwnTime - present.SetBack)
+	}
+	x.logTornShare(lock)
+}
+
 const (
 	errReadOutgrown = "OOM this read's reply has grown past %d bytes while its block was under way; the block's other commands have run"
 	errReadTooLate  = "OOM this block's keys have grown while it was under way, and it has looked at too many elements for this read; its writes have run"
 )
 
 // runOpenShare refuses nothing, since the block has committed. Only a read can fail: for its size, or once the share has used up its visits.
-func (x *execution) runOpenShare(keep int64) {
-	limit := 2 * twophase.MaxVoteBytes
-	if keep > 0 {
-		limit = maxKeptReplyBytes
-	}
+func (x *execution) runOpenShare(limit int) {
 	x.tx.LiftLimits()
 	x.tx.LimitDisk(math.MaxInt64 / 2)
 	x.scope.Now = x.tx.Time()

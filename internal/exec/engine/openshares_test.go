@@ -65,8 +65,8 @@ func TestOpenShareFindsFieldsAsTheyWereAtItsDecision(t *testing.T) {
 
 // Each share is within the limits when it is prepared, and the first takes the second past them.
 func TestCommittedOpenShareIsNeverRefused(t *testing.T) {
-	n := newSteppingNode(t)
-	n.changeSettings(func(s *clustermap.Settings) { s.CallVisits = 100 })
+	n := newSteppingNodeAt(t, clustermap.Level6) // from level 7, a share with LPOS is alone
+	n.changeSettings(func(s *clustermap.Settings) { s.Level, s.CallVisits = clustermap.Level6, 100 })
 	members := make([]string, 200)
 	for i := range members {
 		members[i] = fmt.Sprint(i, strings.Repeat("m", 10))
@@ -92,11 +92,51 @@ func TestReadInAnOpenShareFailsAloneIfItHasOutgrownItsReply(t *testing.T) {
 }
 
 func TestOpenShareStopsReadingOnceItHasUsedUpItsVisits(t *testing.T) {
-	n := newSteppingNode(t)
-	n.changeSettings(func(s *clustermap.Settings) { s.CallVisits = 1000 })
+	n := newSteppingNodeAt(t, clustermap.Level6) // from level 7, a share with LPOS is alone
+	n.changeSettings(func(s *clustermap.Settings) { s.Level, s.CallVisits = clustermap.Level6, 1000 })
 	a := n.openAttempt("a", "RPUSH history"+strings.Repeat(" match", 600), "opened...")
 	b := n.openAttempt("b", strings.Repeat("LPOS history none; ", 3)+"LLEN history; RPUSH history last", "opened...")
 	a.send(a.order(), nil, "done...")
 	b.send(b.order(), nil, "done *[_ _ -OOM this block's keys have grown...")
 	n.expect("LLEN history", ":601")
+}
+
+func TestShareThatReadsAndThenWritesHoldsItsKeysAlone(t *testing.T) {
+	for _, share := range []string{"GET replay; DEL replay", "GET replay; SET replay none", "LPOS replay x", "LREM replay 0 x", "GETEX replay EX 5"} {
+		n := newSteppingNode(t)
+		store := n.openAttempt("store", "SET replay long", "opened...")
+		n.openAttempt("early", share, "locked")
+		store.send(store.order(), nil, "done...")
+		take := n.openAttempt("take", share, "opened...")
+		n.openAttempt("late", "SET replay longer", "locked")
+		take.send(take.order(), nil, "done *[...")
+		n.expectSameOnBackup()
+	}
+}
+
+func TestAllOpenSharesHoldAKeyTogetherAtLevel6(t *testing.T) {
+	n := newSteppingNodeAt(t, clustermap.Level6)
+	n.openAttempt("store", "SET replay long", "opened...")
+	n.openAttempt("take", "GET replay; DEL replay", "opened...")
+}
+
+func TestLoneShareRunsAtItsBlocksTime(t *testing.T) {
+	n := newSteppingNode(t)
+	n.expect("SET replay old PX 10", "+OK")
+	take := n.openAttempt("take", "GET replay; SET replay new PX 10", "opened...")
+	n.now += 15
+	take.send(take.order(), nil, "done *[_ +OK]")
+	n.expect("PTTL replay", ":10")
+	n.expectSameOnBackup()
+}
+
+// At the block's time the RENAME would fail, and the DEL remove a value that the GET could not return.
+func TestLoneShareRunsAsTriedIfAnExpiryTakesItPastALimit(t *testing.T) {
+	n := newSteppingNode(t)
+	n.expect(fmt.Sprint("SETRANGE replay ", 2*twophase.MaxVoteBytes, " x"), fmt.Sprint(":", 2*twophase.MaxVoteBytes+1))
+	n.expect("SET {replay}new short PX 10", "+OK")
+	take := n.openAttempt("take", "RENAME {replay}new replay; GET replay; DEL replay", "opened...")
+	n.now += 15
+	take.send(take.order(), nil, `done *[+OK "short" :1]`)
+	n.expectSameOnBackup()
 }

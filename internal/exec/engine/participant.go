@@ -182,9 +182,7 @@ func (x *execution) finishShare(lock *twophase.Lock) error {
 		adoptShare(x.call, lock)
 		// The block has committed, so the limit leaves room to spare.
 		if x.runShare(lock, 2*twophase.MaxVoteBytes) != twophase.Agreed {
-			// A client can commit a share that voted against its block, so this must not stop the replica.
-			slog.Error("a committed share of a block across slots has failed, so the block may be torn",
-				"partition", x.partition.ID(), "position", x.entry.Position, "slot", lock.Slot, "attempt", string(lock.Attempt))
+			x.logTornShare(lock)
 			x.tx.RollBack()
 		}
 		defer x.out.Discard()
@@ -193,6 +191,12 @@ func (x *execution) finishShare(lock *twophase.Lock) error {
 		return x.endPop(lock)
 	}
 	return nil
+}
+
+// logTornShare does no more, since a client can commit a share that voted against its block, and that must not stop the replica.
+func (x *execution) logTornShare(lock *twophase.Lock) {
+	slog.Error("a committed share of a block across slots has failed, so the block may be torn",
+		"partition", x.partition.ID(), "position", x.entry.Position, "slot", lock.Slot, "attempt", string(lock.Attempt))
 }
 
 // barAttempt keeps a Prepare or a take that its Finish has overtaken from locking its keys until they are swept.

@@ -50,3 +50,17 @@ func TestOnlyAFreshIDIsAdmittedByItself(t *testing.T) {
 		})
 	}
 }
+
+// Its watch must hear of the write, or an earlier ID's retry could run behind it.
+func TestWatchedIDIsNotAdmittedByItself(t *testing.T) {
+	n := newNode(t, engine.Options{})
+	watched, other := fmt.Sprint(n.now, "-a"), fmt.Sprint(n.now-1, "-a")
+	n.expect("ONCE "+watched+" WATCHID board 7", "+OK")
+	for id, want := range map[string]bool{watched: false, other: true} {
+		n.onCore(func() {
+			if got := n.engine.AdmitsID(testPartition, []byte(id), n.now); got != want {
+				t.Errorf("%s: got %t", id, got)
+			}
+		})
+	}
+}

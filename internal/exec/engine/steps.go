@@ -49,6 +49,8 @@ func (e *Engine) admitStep(c *call.Call, p *values.Partition, now int64, reply *
 		refuse(reply, command.Error(dating.RefuseAhead()))
 	case s.IsOpen && s.Kind != twophase.Prepare && p.Settings().Level < sinceOpenShares:
 		refuse(reply, errLevelLags)
+	case s.IsOpen && s.Kind == twophase.Prepare && p.Settings().Level < sinceSharesMayBeAlone && twophase.NeedsLevel7(c.Commands):
+		refuse(reply, command.ErrBadStep) // as release 0.5 does, so that a coordinator meets one answer in a mixed cluster
 	case len(s.Endings) > 0 && p.Settings().Level < sinceOpenShares:
 		refuse(reply, errHotBoard)
 	case s.Kind == twophase.GiveUp && !e.takeQuota(c, p) && !e.isSettled(c, p, now): // never that of a sweep, which has no request ID

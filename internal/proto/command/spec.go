@@ -120,11 +120,6 @@ const (
 	TellsSlots
 	// FeedsCopies marks a read whose reply is for a copy of its sorted set, and may differ among replicas. So it only runs by itself.
 	FeedsCopies
-	// Builds marks a command that may make something in memory from stored data, which neither its arguments nor its reply bound.
-	// One that StreamsResult does too.
-	Builds
-	// Pads marks a write that fills a string with zeros up to an offset, so that a few bytes may make MaxValueBytes.
-	Pads
 
 	grow  = Write | MayGrow
 	store = grow | StreamsResult | ReplacesFirstKey

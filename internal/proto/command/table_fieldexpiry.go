@@ -31,7 +31,7 @@ var fieldExpiryFamily = family{
 		{458, "hsetex", clustermap.Level4, -6, grow | OptionsSetExpiry | AddsFields | NamesFields, oneKey, NoElements, LoadPairs, NoMerge,
 			"key [NX|XX] [FNX|FXX] [EX seconds|PX milliseconds|EXAT unix-seconds|PXAT unix-milliseconds|KEEPTTL] FIELDS numfields field value [field value ...]",
 			"O(1) per field", "Sets fields and their expiry, all or none."},
-		{459, "hexpiries", clustermap.Level4, 2, Read | Extension | Builds, oneKey, FoundElements, LoadHeader, NoMerge,
+		{459, "hexpiries", clustermap.Level4, 2, Read | Extension, oneKey, FoundElements, LoadHeader, NoMerge,
 			"key", "O(M)", "Maps each field that has an expiry to that time, in milliseconds."},
 		{460, "writeversion", clustermap.Level5, 2, Read | Brief | ReadsVersion | Extension, oneKey, NoElements, LoadHeader, NoMerge,
 			"key", "O(1)", "Returns a number that rises with each write to a key, but not as its fields expire, or 0 if it is absent."},

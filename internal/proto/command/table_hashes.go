@@ -33,7 +33,7 @@ var hashFamily = family{
 			"key", "O(N)", "Returns all fields."},
 		{84, "hvals", level0, 2, Read | ReturnsRange, oneKey, AllElements, LoadValue, NoMerge,
 			"key", "O(N)", "Returns all values."},
-		{85, "hrandfield", level0, -2, Read | Seeks | Builds, oneKey, RandomElements, LoadRanks, NoMerge,
+		{85, "hrandfield", level0, -2, Read | Seeks, oneKey, RandomElements, LoadRanks, NoMerge,
 			"key [count [WITHVALUES]]", "O(M)", "Returns random fields."},
 		{86, "hscan", level0, -3, Read | Seeks, oneKey, FoundElements, LoadHeader, NoMerge,
 			"key cursor [MATCH pattern] [COUNT count] [NOVALUES]", "O(count)", "Walks the fields, a few at a time."},

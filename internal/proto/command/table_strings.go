@@ -41,7 +41,7 @@ var stringFamily = family{
 			"key start end", "O(M)", "Returns part of a string."},
 		{56, "substr", level0, 4, Read, oneKey, FoundElements, LoadBytes, NoMerge,
 			"key start end", "O(M)", "Old name for GETRANGE."},
-		{57, "setrange", level0, 4, grow | Pads, oneKey, NoElements, LoadPatch, NoMerge,
+		{57, "setrange", level0, 4, grow, oneKey, NoElements, LoadPatch, NoMerge,
 			"key offset value", "O(M)", "Overwrites part of a string."},
 		{58, "incr", level0, 2, grow, oneKey, NoElements, LoadValue, NoMerge,
 			"key", "O(1)", "Adds one to an integer."},
@@ -53,7 +53,7 @@ var stringFamily = family{
 			"key decrement", "O(1)", "Takes from an integer."},
 		{62, "incrbyfloat", level0, 3, grow, oneKey, NoElements, LoadValue, NoMerge,
 			"key increment", "O(1)", "Adds to a decimal number."},
-		{63, "lcs", level0, -3, Read | Builds, twoKeys, FoundElements, LoadValue, NoMerge,
+		{63, "lcs", level0, -3, Read, twoKeys, FoundElements, LoadValue, NoMerge,
 			"key1 key2 [LEN] [IDX] [MINMATCHLEN length] [WITHMATCHLEN]", "O(length1 × length2)", "Finds the longest common subsequence of two strings."},
 	},
 }

@@ -48,12 +48,14 @@
 //
 // # Open shares
 //
-// From clustermap.Level6, a block whose pivot uses a sorted set has open shares, if all the others' commands MayOpen and none of their
-// keys is watched. An open share binds itself to no reply. It is locked, and runs after the decision, in the order of the pivot's log.
+// From clustermap.Level6, a block whose pivot uses a sorted set has open shares, if all the others' commands are listed (sharelists.go) and none
+// of their keys is watched. An open share binds itself to no reply. It is locked, and runs after the decision, in the order of the pivot's log.
 // T1 to T13 and T15 hold for it, but for T2's calls that run ahead. G6 takes the place of T3 and T14.
 //
-//   - G1: Open shares of one pivot may hold a key together. All other locks exclude each other, and a Decide passes none (records.go).
-//     The Prepare is tried against the limits. The Finish has none, but that a read fails if its reply or its share has outgrown them.
+//   - G1: Open shares of one pivot may hold a key together, if each has only plain reads and bounded writes, and writes no key that it
+//     has read. The Prepare is tried against the limits. The Finish has none, but that a read fails if its reply or its share has outgrown
+//     them. From clustermap.Level7 any other open share is alone: no share joins it and no call passes it, so it runs whole, within the
+//     limits. All other locks exclude each other too, and a Decide passes none (records.go, exec/engine/openshares.go).
 //   - G2: A share's predecessor is that of the pivot's latest earlier commit record with an open share in the same slot. The pivot
 //     tells it with its word, and every Finish carries it. Shares that only read are in the commit record too (open.go).
 //   - G3: A share runs only when its predecessor has gone. Until then its Finish waits at the gate, and the predecessor is swept
@@ -74,6 +76,8 @@
 //     later commands may have followed its commit (client/coordinator/turn.go, front/pipeline/spread.go).
 //   - G9: A script across slots that comes to a hot pivot ends there: the Decide runs it again, with the other slots' votes for its
 //     first replies, and refuses the block if it then leaves the slot. A union or intersection ends there on scratch keys (ending.go).
+//   - G10: Where clients wait for a key, only shares that just feed them hold it together, and no write runs ahead. The primary alone
+//     knows its waiters, so only its gate enforces this (serve/awaitedshares.go).
 //
 // Why that is strictly serializable: a block takes effect at its Decide, when all its keys are held. Blocks of different pivots never
 // hold a key together, and those of one run in its log's order, so each slot shows a prefix of that order. A share that a call passes

@@ -72,6 +72,8 @@ type Visitor struct {
 	Found *Records
 	// ArrivedAfter is where the log ended at some moment since the call arrived. If it is zero, the call runs ahead of no share.
 	ArrivedAfter clustermap.Seq
+	// TakesTurns keeps an open Prepare from joining others, and MustWait from starting at all. Both are for the sake of blocked clients (G10).
+	TakesTurns, MustWait bool
 	// Logged says that the call goes through the log.
 	Logged bool
 	// Level is that of the end of the log.
@@ -92,11 +94,14 @@ func (v *Visitor) Rank() int64 {
 func (v *Visitor) TakesLock() bool { return v.Step != nil && v.Step.Kind == Prepare }
 
 func (v *Visitor) group() group {
-	if !v.TakesLock() {
+	if !v.Opens() {
 		return alone
 	}
-	return groupOf(v.Step.IsOpen && v.Level >= clustermap.Level6, v.Step.Pivot)
+	return groupOf(!v.TakesTurns && !isAloneAt(v.Level, v.Call), v.Step.Pivot)
 }
+
+// Opens reports whether the call is the Prepare of an open share.
+func (v *Visitor) Opens() bool { return v.TakesLock() && v.Step.IsOpen && v.Level >= clustermap.Level6 }
 
 func (v *Visitor) keys(yield func(lockedKey) bool) {
 	for name := range v.Call.Keys() {
@@ -152,7 +157,7 @@ const (
 // NoteLogged is told of each step as it is logged.
 func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
 	if v.PopName != nil {
-		g.logged = append(g.logged, loggedStep{claim: claim{v.holder(), alone, seq, v.hashes()}, isPop: true})
+		g.logged = append(g.logged, loggedStep{claim: claim{holder: v.holder(), seq: seq, keys: v.hashes()}, isPop: true})
 		return
 	}
 	if v.Step.Kind != Prepare && v.Step.Kind != Finish {
@@ -161,7 +166,7 @@ func (g *Gate) NoteLogged(seq clustermap.Seq, v *Visitor) {
 	if v.Step.Swept {
 		g.swept, g.sweptAt = string(requestid.ProcessOf(v.Step.Attempt)), v.Now
 	}
-	step := claim{holder: holderOf(v.Step.Attempt, v.Step.Slot), group: v.group(), seq: seq}
+	step := claim{holder: holderOf(v.Step.Attempt, v.Step.Slot), group: v.group(), seq: seq, isOpen: v.Opens()}
 	if v.TakesLock() {
 		step.keys = v.hashes()
 	} else if g.finishing == nil {
@@ -220,6 +225,7 @@ func (g *Gate) reserve(v *Visitor, againstOpen bool) {
 		g.wanted = map[uint64]firstWaiters{}
 	}
 	g.flushWaits = g.flushWaits || isOnAllKeys(v.Call) && v.Call.Writes
+	own := v.group()
 	for key := range v.keys {
 		first, waits := g.wanted[key.hash]
 		if !waits {
@@ -230,7 +236,7 @@ func (g *Gate) reserve(v *Visitor, againstOpen bool) {
 		}
 		if g.expected[key.hash] == 0 { // or else it could hold back a Prepare that the review has let go before those pops
 			if first.rank = min(first.rank, v.Rank()); againstOpen {
-				first.rivals.add(v.Rank(), v.group())
+				first.rivals.add(v.Rank(), own)
 			}
 		}
 		g.wanted[key.hash] = first
@@ -251,6 +257,8 @@ func (g *Gate) Judge(records *Records, v *Visitor) Verdict {
 	switch {
 	case v.Step != nil && v.Step.Kind == Finish:
 		return g.judgeFinish(records, v.Step)
+	case v.MustWait && records.LockOf(v.Step) == nil:
+		verdict = Hold
 	case v.group() != alone:
 		verdict = g.judgeOpen(records, v)
 	default:

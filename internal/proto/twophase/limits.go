@@ -63,10 +63,7 @@ func (s *Step) isSound(share *command.Call) bool {
 	isBare := len(share.Commands)+len(share.Watches) == 0 && !share.MayGrow
 	switch s.Kind {
 	case Prepare:
-		mayOpen := func() bool {
-			return !slices.ContainsFunc(share.Commands, func(cmd command.Command) bool { return !MayOpen(&cmd) })
-		}
-		return !s.IsOpen || s.Round == 0 && len(share.Watches) == 0 && mayOpen() && PadsLittle(share.Commands, s.Pivot)
+		return !s.IsOpen || s.Round == 0 && len(share.Watches) == 0 && SharingOf(share.Commands) != Votes
 	case Peek:
 		return s.ID == nil && !slices.ContainsFunc(share.Commands, func(cmd command.Command) bool { return !MayPeek(&cmd) })
 	case Decide:

@@ -14,34 +14,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
-// This file has what the records and steps know of open shares (G1 to G6). sharing.go has the gate's part.
-
-// MayOpen reports whether a command may be in an open share: it can't stop its block, uses only the keys
-// that it names, builds no large result, and removes nothing that only its reply would keep. No limit can refuse
-// its Finish, and its trial says little of its cost, since the shares before it may yet fill its keys.
-func MayOpen(cmd *command.Command) bool {
-	dropsReply := cmd.Spec.Is(command.OnlyDeletes) && !cmd.Spec.Is(command.DeletesKeys)
-	return cmd.HasKey && !cmd.Strict && !cmd.HasVersion && !cmd.Takes() && !cmd.MayStream() && !dropsReply &&
-		!cmd.Spec.Is(command.RunsScript|command.FollowsPatterns|command.Blocks|command.ChangesShelf|command.FeedsCopies|command.Builds)
-}
-
-// mostPaddings keeps what an open share may pad to 128 MiB.
-const mostPaddings = 4
-
-// PadsLittle reports whether each slot but the pivot has few enough commands that pad for its share to be open.
-// A trial pads nothing in a key that is long or of another type, and an earlier share may then delete that.
-func PadsLittle(commands []command.Command, pivot clustermap.Slot) bool {
-	counts := map[clustermap.Slot]int{}
-	for i := range commands {
-		if cmd := &commands[i]; cmd.Spec.Is(command.Pads) {
-			slot := clustermap.SlotOf(cmd.Key)
-			if counts[slot]++; slot != pivot && counts[slot] > mostPaddings {
-				return false
-			}
-		}
-	}
-	return true
-}
+// This file has what the records and steps know of open shares (G1 to G6). sharelists.go says which may be open, and sharing.go has the gate's part.
 
 // A group names those who may hold a key together: the open shares of one pivot (G1).
 type group int32
@@ -49,8 +22,13 @@ type group int32
 // alone is the group of any other holder.
 const alone group = 0
 
-func groupOf(isOpen bool, pivot clustermap.Slot) group {
-	if !isOpen {
+// isAloneAt reports whether an open share holds its keys alone. None does below clustermap.Level7.
+func isAloneAt(level clustermap.Level, share *command.Call) bool {
+	return level >= clustermap.Level7 && SharingOf(share.Commands) != Together
+}
+
+func groupOf(isShared bool, pivot clustermap.Slot) group {
+	if !isShared {
 		return alone
 	}
 	return broken.If("G1 open shares of different pivots hold a key together", 1, group(pivot)+1)
@@ -176,6 +154,9 @@ func (r *Records) progressOf(lock *Lock) int64 {
 
 // OwnTimeOf returns the time at which the keys stay whose oldest lock this is, on the partition's own line (T3, G6).
 func (r *Records) OwnTimeOf(lock *Lock) int64 {
+	if lock.IsAlone { // it may have to run as it was tried
+		return lock.OwnTime
+	}
 	return broken.If("G6 a Finish does not move its keys' time", lock.OwnTime, max(lock.OwnTime, r.progressOf(lock)))
 }
 

@@ -43,6 +43,8 @@ type Lock struct {
 	IsOpen, HoldsData bool
 	Seq               clustermap.Seq
 	ID                []byte
+	// IsAlone says that such a share holds its keys alone (G1).
+	IsAlone bool
 	// IsPop says that it is a provisional pop, which has no pivot to ask.
 	IsPop bool
 	// Follows names the pop that such a one is stacked on whatever their keys, and may be nil. See command.Call.Follows.
@@ -116,6 +118,7 @@ func NewLock(payload []byte, share *command.Call, s *Step, terms Terms) *Lock {
 	if lock.IsOpen = s.IsOpen && terms.Settings.Level >= clustermap.Level6; lock.IsOpen && s.ID != nil {
 		lock.ID, lock.HoldsData = moved(s.ID), s.HoldsData
 	}
+	lock.IsAlone = lock.IsOpen && isAloneAt(terms.Settings.Level, share)
 	if share.Follows != nil {
 		lock.Follows = moved(share.Follows)
 	}

@@ -18,9 +18,13 @@ type claim struct {
 	// seq is the entry of an open share's Prepare.
 	seq  clustermap.Seq
 	keys []lockedKey // sorted
+	// isOpen is set for an open share, whatever its group.
+	isOpen bool
 }
 
-func (l *Lock) claim() claim { return claim{l.holder, groupOf(l.IsOpen, l.Pivot), l.Seq, l.keys} }
+func (l *Lock) claim() claim {
+	return claim{l.holder, groupOf(l.IsOpen && !l.IsAlone, l.Pivot), l.Seq, l.keys, l.IsOpen}
+}
 
 // yields reports whether a call may run first that arrived when the log ended at some entry. The share's block is then decided after the call began.
 func (c claim) yields(arrivedAfter clustermap.Seq) bool {
@@ -55,6 +59,16 @@ func (g *Gate) claims(records *Records, key lockedKey, atEnd bool) iter.Seq[clai
 			}
 		}
 	}
+}
+
+// HasOpenShare reports whether one will hold a key at the end of the log.
+func (g *Gate) HasOpenShare(records *Records, key []byte) bool {
+	for c := range g.claims(records, keyNamed(key), true) {
+		if c.isOpen {
+			return true
+		}
+	}
+	return false
 }
 
 // judgeOpen lets an open Prepare join its group, unless another has one of its keys or has waited longer for it.
