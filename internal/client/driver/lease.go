@@ -13,7 +13,7 @@ import (
 
 const pulseInterval = 50 * time.Millisecond
 
-// A pulse runs while a client that has been given a plain write has requests. It is guarded by Client.mu.
+// A pulse runs while a client has requests, from the first that has or shares a time to start by. It is guarded by Client.mu.
 type pulse struct {
 	isRunning bool
 	// seenAt is the time of the beat before the last. The gateway has run since, and so has cancelled what was late by then.

@@ -41,6 +41,8 @@ func (c *conn) limitStart(r *request, now instant) {
 	if wanted == 0 {
 		if inForce != 0 && inForce-now < turns.LateWrite/2 {
 			c.nameStart(0, false)
+		} else if inForce != 0 {
+			c.client.startPulse(now) // it may need the lease too
 		}
 		return
 	}

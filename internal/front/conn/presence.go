@@ -112,9 +112,10 @@ func (c *Conn) AfterLook(then func()) {
 func (c *Conn) Clock() func() time.Duration { return c.worker.server.host.Clock }
 
 // awaitsLook reports whether a command is an old plain write whose client may have left, and if so pauses the connection.
+// Any command looks for a client that has been hidden.
 func (c *Conn) awaitsLook(parsed *command.Command) bool {
 	mayWrite := parsed.Writes() && parsed.RequestID == nil || parsed.Spec.Is(command.Publishes|command.RunsBlock)
-	if !mayWrite || !c.pipe.NeedsLook(c.Now()) && !c.pipe.IsHidden() || c.look() {
+	if needsLook := mayWrite && c.pipe.NeedsLook(c.Now()) || c.pipe.IsHidden(); !needsLook || c.look() {
 		return false
 	}
 	c.pauseFor(lookAgain)

@@ -30,7 +30,11 @@ func TestReadAtACopySeesAnUpdateThatHasWaitedLong(t *testing.T) {
 		CopyKeys: []string{"board", other}, Copies: keeper.Config{Memory: func() int64 { return 1 << 30 }},
 	}, func(running *gateway) { g.copier = running.copies })
 	u, resume := connect(t, g.address), make(chan struct{})
-	u.script("ZADD board 1 alice => :1", "ZADD "+other+" 1 bob => :1")
+	fill := "ZADD board 1 alice"
+	for i := range 2000 { // a copy takes no updates of a small board
+		fill += " 0 m" + strconv.Itoa(i)
+	}
+	u.script(fill+" => :2001", "ZADD "+other+" 1 bob => :1")
 	g.fromCopy(connect(t, g.address), "ZCARD "+other)
 	g.fromCopy(u, "ZSCORE board alice")
 
