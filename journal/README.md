@@ -163,6 +163,7 @@ The sections below list every page by topic. [bugs/](bugs) has a page for each b
 - [connections](connections.md): Node and gateway share one implementation of a connection.
 - [shared-links](shared-links.md): Large requests get a second connection to the node.
 - [contract](contract.md): A client without request IDs gets seven exact rules, and no guesses.
+- [old-writes](old-writes.md): An old plain write starts only while its client is seen, which the primary asks as it logs.
 - [plain-write-deadline](plain-write-deadline.md): A pipeline with a plain write is answered before a stock client would resend it.
 - [resends](resends.md): Release 0.4 recognised resent pipelines. That is gone.
 - [job-order](job-order.md): A push waits for the earlier writes to other partitions.
