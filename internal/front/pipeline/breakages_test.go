@@ -40,7 +40,7 @@ func TestSimulatorNoticesEachBrokenRule(t *testing.T) {
 	for _, breakage := range breakages {
 		t.Run(breakage, func(t *testing.T) {
 			t.Parallel()
-			output := run([]string{breakage}, "-test.run=^Test(Seeds|WaysKeepOrder|SpreadBlocksKeepOrder)$")
+			output := run([]string{breakage}, "-test.run=^Test(Seeds|WaysKeepOrder|SpreadBlocksKeepOrder|OldWritesOfAHalfClosed.*)$")
 			if rule := breakage[1:2]; !strings.Contains(output, "rule "+rule) && !strings.Contains(output, "or "+rule) {
 				t.Errorf("no check of rule %s has failed:\n%s", rule, output)
 			}

@@ -221,7 +221,7 @@ func TestOldWritesOfAHalfClosedClientRunWhileItsRepliesLeave(t *testing.T) {
 		s.pipe.HangUp(s.now)
 		for i := range 10 {
 			if !s.write() {
-				t.Fatalf("write %d is dropped", i)
+				t.Fatalf("rule 2: write %d is dropped", i)
 			}
 			s.now += pace
 			s.answer(command.NotRefused)
