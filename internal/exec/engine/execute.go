@@ -211,8 +211,6 @@ func (x *execution) refuse(message string) {
 	x.stats.Refusals++
 	x.metLimit = command.Error(message).Refusal() == command.Withheld
 	x.out.Discard()
-	if x.logged {
-		x.tx.RollBack()
-	}
+	x.takeBack()
 	x.out.Error(command.Error(message))
 }

@@ -58,6 +58,8 @@ type task struct {
 	// isTakenBack says that it was on trial, and has popped.
 	isTakenBack bool
 	conduct     conduct
+	// isRereading is set during readAgain.
+	isRereading bool
 	// rehearsing is the entry's call, while that of a lock stands in for it.
 	rehearsing *call.Call
 	// finishing is the lock that a Finish ends.

@@ -76,7 +76,7 @@ func (x *execution) drawGrant(replyBytes int) (covered bool) {
 
 // stopPartition has the primary start the write again, with all that are behind it in the log.
 func (x *execution) stopPartition() {
-	if !x.logged { // see readAgain
+	if !x.mayChangeState() {
 		return
 	}
 	grant := *x.grant()

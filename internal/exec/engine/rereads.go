@@ -13,12 +13,22 @@ import (
 func (x *execution) readAgain(c *call.Call, seed uint64, stored []byte) {
 	x.out = handler.Output{Mode: handler.Streamed, Body: x.out.Body[:0], Owner: x.tx}
 	x.scope.Seed = seed // so that a script takes the same course
-	x.logged = false
+	x.isRereading = true
+	defer func() { x.isRereading = false }() // also if the run leaves its Try, and the entry starts again
 	x.execute(c)
-	x.logged = true
 	if x.metLock || x.lacksAnswers {
 		x.metLock, x.lacksAnswers, c.LockedKey, x.reply.Inquiry, x.reply.PutOff = false, false, nil, nil, false
 		x.out.Discard()
 		x.out.Stored(stored)
+	}
+}
+
+// mayChangeState reports whether what runs now is part of an entry, as it is on every replica.
+func (x *execution) mayChangeState() bool { return x.logged && !x.isRereading }
+
+// takeBack undoes the changes of a call that is refused.
+func (x *execution) takeBack() {
+	if x.mayChangeState() {
+		x.tx.RollBack()
 	}
 }

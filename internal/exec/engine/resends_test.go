@@ -1,8 +1,10 @@
 package engine_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -82,5 +84,30 @@ func TestRefusedResendOfAReadStopsEveryReplicaAlike(t *testing.T) {
 		t.Fatalf("the resend got %q", got)
 	}
 	n.expect("INCR coins", ":1")
+	n.expectSameOnBackup()
+}
+
+func TestSecondRunOfAReadThatPausesTakesNoStopBack(t *testing.T) {
+	n := newSteppingNodeAt(t, clustermap.NewestLevel)
+	n.slice.Time = 0 // so it pauses at each step
+	n.finish(n.resend(once("a", "EVALSHA_RO "+strings.Repeat("0", 40)+" 1 coins")))
+	n.expect("INCR coins", ":1")
+	n.expectSameOnBackup()
+}
+
+// At some of these sizes only the second run is too long for the first try at the entry, which then starts again.
+func TestEntryThatStartsAgainInTheSecondRunOfItsReadIsStillApplied(t *testing.T) {
+	n := newSteppingNodeAt(t, clustermap.NewestLevel)
+	n.changeSettings(func(s *clustermap.Settings) { s.StoredReplyBytes = 1000 })
+	n.slice.Time = time.Hour // so that only its steps end a try
+	for size := 2000; size < 4<<20; size += size / 2 {
+		n.do(fmt.Sprint("SETRANGE big ", size, " x"))
+		read := once(fmt.Sprint(size), "MGET"+strings.Repeat(" big", 4))
+		if reply := n.finish(n.resend(read)); len(reply.Elements) != 4 {
+			t.Fatalf("the read got %.99s", reply)
+		}
+		n.expect("DEL big", ":1")
+		n.expect(read, "-OOM")
+	}
 	n.expectSameOnBackup()
 }

@@ -31,9 +31,8 @@ func (x *execution) undoGuesses(seed uint64) {
 		return
 	}
 	x.out.Discard()
-	if x.lacksAnswers = true; x.logged {
-		x.tx.RollBack()
-	}
+	x.lacksAnswers = true
+	x.takeBack()
 	if x.reply != nil {
 		x.reply.Inquiry = &call.Inquiry{Questions: s.Unanswered, Draw: command.Draw{Seed: seed, SeedVersion: cmp.Or(s.SeedVersion, x.tx.SeedVersion()), Now: s.Now}}
 	}

@@ -236,9 +236,7 @@ func (s *BlockStats) count(outcome twophase.Outcome) {
 func (x *execution) meetLock(key []byte) {
 	x.out.Discard()
 	x.metLock, x.lackingKey = true, key
-	if x.logged {
-		x.tx.RollBack()
-	}
+	x.takeBack()
 	if x.call.Step != nil || x.tx.IsUnderLock() {
 		return
 	}

@@ -13,9 +13,7 @@ func (x *execution) failStrictly(offset int) (failed, settled bool) {
 		return false, true
 	}
 	x.out.Discard()
-	if x.logged {
-		x.tx.RollBack()
-	}
+	x.takeBack()
 	x.out.Error(failure)
 	return true, failure.RefusalWithinSlot() != command.Withheld
 }
