@@ -24,6 +24,7 @@ type admission struct {
 
 	gate    *lockGate // nil until the replica has met a lock
 	waiters *waiters  // nil unless a request has been parked lately
+	keptPlaces
 	// lastPush is the latest entry of a request that may do more than pop.
 	lastPush clustermap.Seq
 	// lastToFollow is the latest readsFollow of any line.
@@ -88,7 +89,7 @@ func (h *Host) Submit(request *call.Request) {
 	}
 	p := pending{Request: request, ticket: ticket, arrived: h.now}
 	if request.Wait != nil {
-		request.Wait.Began = h.beginningOf(request.Wait)
+		request.Wait.Began, request.Wait.Deadline = h.beginningOf(request.Wait), h.now+request.Wait.Limit
 	}
 	if request.AsksIndex {
 		r.awaitIndex(p)
@@ -109,7 +110,7 @@ func (h *Host) Submit(request *call.Request) {
 
 // startWaiting starts the waiters and the held requests that can go on. Each of those may free the other.
 func (a *admission) startWaiting() {
-	if a.waiters != nil {
+	if a.handOverPlaces(); a.waiters != nil {
 		a.serveWaiters()
 	}
 	if a.held.Len() == 0 {
@@ -261,6 +262,9 @@ func (a *admission) logRequest(p pending) {
 	if step := p.Call.Step; step != nil && step.Kind == twophase.Finish && len(r.lead.pops) > 0 {
 		r.precedeVerdict(step)
 	}
+	if a.waiters != nil {
+		a.logBarriers(&p)
+	}
 	a.keepTimeInOrder(p.Request)
 	isFenced := a.fence(&p)
 	a.propose(&p, payloadToLog(&p))
@@ -363,7 +367,7 @@ func (a *admission) start(p pending, logged bool) obstacle {
 	if a.followsPatternRead(&p) {
 		return awaitsEarlier
 	}
-	if p.Wait != nil && !p.Write {
+	if a.fillPlace(&p); p.Wait != nil && !p.Write {
 		p.Reply.Lateness = h.latenessOf(p.Wait)
 	} else if p.Wait != nil && a.joinsLine(&p) {
 		return none

@@ -81,6 +81,9 @@ func (r *partition) endEntry(c *runningCall) {
 	if r.admission.waiters != nil {
 		r.admission.wakeTwins(c)
 	}
+	if c.call.Kind == call.Places {
+		r.admission.inheritPlaces(c.entry, c.call.Payload)
+	}
 	if c.call.Step != nil {
 		r.admission.wakeAfter(c.call.Step)
 	} else if r.admission.held.locked.Len() > 0 && isCommand(c.call) && c.call.IsFenced() {

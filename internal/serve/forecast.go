@@ -91,11 +91,18 @@ func (ws *waiters) noteWrite(l *line, seq clustermap.Seq) {
 }
 
 // await closes a line's cluster until an entry has been applied, if that may feed a sleeper.
-func (ws *waiters) await(l *line, seq clustermap.Seq) {
-	if len(l.sleepers) > 0 {
-		ws.markReady(l)
-		l.keyCluster().awaited = seq
+func (ws *waiters) await(l *line, seq clustermap.Seq, isScript bool) {
+	if len(l.sleepers) == 0 {
+		return
 	}
+	k := l.keyCluster()
+	if !isScript {
+		k.firstScript = 0
+	} else if k.awaited == 0 {
+		k.firstScript = seq
+	}
+	ws.markReady(l)
+	k.awaited = seq
 }
 
 // allLines returns them in an order that does not depend on chance.
@@ -122,8 +129,8 @@ func (ws *waiters) linesOf(cmd *command.Command) func(yield func(int, *line) boo
 }
 
 // forecast is told of each write that is logged, but for those of waiters. isSure is false if it may not run as it is written.
-func (a *admission) forecast(c *call.Call, seq clustermap.Seq, isSure bool) {
-	ws := a.waiters
+func (a *admission) forecast(p *pending, isSure bool) {
+	ws, c, seq, isScript := a.waiters, p.Call, p.at.Seq, isPlainScript(p)
 	isSure = isSure && len(c.Watches) == 0 &&
 		!slices.ContainsFunc(c.Commands, func(cmd command.Command) bool { return cmd.HasVersion || cmd.Strict })
 	for i := range c.Commands {
@@ -163,7 +170,7 @@ func (a *admission) forecast(c *call.Call, seq clustermap.Seq, isSure bool) {
 			default:
 				l.stock, l.isExact = call.Stock{}, false
 			}
-			ws.await(l, seq)
+			ws.await(l, seq, isScript)
 		}
 	}
 }
@@ -172,7 +179,7 @@ func (a *admission) forecast(c *call.Call, seq clustermap.Seq, isSure bool) {
 func (a *admission) forecastStep(p *pending) {
 	r, step := a.replica, p.Call.Step
 	if step.Kind == twophase.Decide {
-		a.forecast(p.Call, p.at.Seq, false)
+		a.forecast(p, false)
 	}
 	if step.Kind != twophase.Finish {
 		return
@@ -185,7 +192,7 @@ func (a *admission) forecastStep(p *pending) {
 			if l := a.waiters.lines[string(key)]; l != nil {
 				a.waiters.noteWrite(l, p.at.Seq)
 				a.waiters.doubt(l)
-				a.waiters.await(l, p.at.Seq)
+				a.waiters.await(l, p.at.Seq, false)
 			}
 		}
 	}
@@ -235,7 +242,8 @@ func (a *admission) forgetStocks() {
 	}
 	end := a.replica.End().Seq
 	for _, l := range a.waiters.allLines() {
-		l.lastWrite, l.readsFollow, l.keyCluster().awaited = min(l.lastWrite, end), 0, 0
+		k := l.keyCluster()
+		l.lastWrite, l.readsFollow, k.awaited, k.firstScript = min(l.lastWrite, end), 0, 0, 0
 		a.waiters.doubt(l)
 	}
 }

@@ -191,6 +191,7 @@ func (a *admission) noteUnserved(w *waiter) {
 // Review has a waiter that has not been woken start again as a new request: its time is over, or it may have a reply elsewhere.
 func (w *waiter) Review() {
 	if a, h, request := w.admission, w.admission.replica.host, w.Request; w.state < woken {
+		a.keepPlace(w)
 		a.waiters.remove(w)
 		a.hold(pending{Request: request, ticket: h.NextTicket(), arrived: h.now}, noTurn)
 		a.replica.Touch()

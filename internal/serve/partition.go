@@ -46,6 +46,8 @@ type leader struct {
 	restartedAt clustermap.Seq
 	pace        backupPace
 	heat        lockHeat
+	// hasLoggedPlaces is set for the rest of an attempt to hand the partition over.
+	hasLoggedPlaces bool
 
 	pops map[*twophase.Lock]*openPop
 	// lastWithdrawal is the latest entry by which it has withdrawn one of those.
@@ -124,6 +126,7 @@ func (r *partition) Pending() replica.Pending {
 func (r *partition) Tick() bool {
 	running := r.admission.tick()
 	running = r.admission.tickWaiters() || running
+	running = r.admission.tickPlaces() || running
 	running = r.tickPops() || running
 	running = r.tickIndexWaits() || running
 	if r.lead != nil && !r.Busy() {

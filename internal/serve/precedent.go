@@ -44,7 +44,7 @@ func (a *admission) mayMeetOthers(p *pending) bool {
 	if closed, _ := a.closedGate(); closed != nil || a.gate != nil && len(a.gate.fenced)+len(a.gate.patternReads) > 0 {
 		return true
 	}
-	return a.waiters != nil || a.rerun.lookup != nil || len(a.replica.inflight.offers) > 0 || a.followsHeldRun(p)
+	return a.waiters != nil || a.places != nil || a.rerun.lookup != nil || len(a.replica.inflight.offers) > 0 || a.followsHeldRun(p)
 }
 
 // logBehindPrecedent is logRequest for a request that followsPrecedent.

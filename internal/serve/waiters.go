@@ -87,6 +87,10 @@ type keyCluster struct {
 	mergedInto *keyCluster
 	// awaited is an entry that may feed its sleepers in a way that only running it will show, or zero.
 	awaited clustermap.Seq
+	// firstScript is the entry that made it wait, if that and all that it waits for are scripts. Otherwise it is zero.
+	firstScript clustermap.Seq
+	// quietRuns counts its waits since it last woke anybody.
+	quietRuns int
 	// isJoint says that it has had more than one key.
 	isJoint bool
 	// ready has the keys that may have something for their sleepers, in the order in which they got it.
@@ -193,7 +197,7 @@ func (ws *waiters) merge(k, other *keyCluster) {
 	}
 	k.awaited, k.ready = max(k.awaited, other.awaited), append(k.ready, other.ready...)
 	k.arrivals, k.woken, k.isJoint = append(k.arrivals, other.arrivals...), append(k.woken, other.woken...), true
-	if other.isActive {
+	if k.firstScript = 0; other.isActive {
 		ws.activate(k)
 	}
 	*other = keyCluster{mergedInto: k}

@@ -20,6 +20,9 @@ const peekerPatience = 25 * time.Millisecond
 
 // yieldsToWaiters reports whether a prepared request must be held, since a waiter may have to run before it.
 func (a *admission) yieldsToWaiters(p *pending) bool {
+	if a.yieldsToPlaces(p) {
+		return true
+	}
 	ws := a.waiters
 	if ws == nil || len(ws.active) == 0 || !isCommand(p.Call) || !a.waitersComeBefore(p) || waiterOf(p.Request) == nil && a.mayBeAwaited(p) {
 		return false
@@ -37,7 +40,7 @@ func (a *admission) waitersComeBefore(p *pending) bool {
 	for i := range p.Call.Commands {
 		cmd := &p.Call.Commands[i]
 		for _, l := range ws.linesOf(cmd) {
-			if !l.keyCluster().isSettled() {
+			if k := l.keyCluster(); !k.isSettled() && !a.joinsScripts(k, p) {
 				return true
 			}
 			if l.unlogged > 0 && (l.isWanted || p.Call.Step != nil || !isBehindWoken(l, cmd)) {
@@ -118,7 +121,7 @@ func (a *admission) noteLogged(p *pending) {
 	ws, w := a.waiters, waiterOf(p.Request)
 	switch {
 	case w == nil && p.Write && p.Call.Step == nil && isCommand(p.Call):
-		a.forecast(p.Call, p.at.Seq, true)
+		a.forecast(p, true)
 	case w != nil && w.Write:
 		ws.move(w, running)
 		for _, l := range w.lines {
@@ -176,7 +179,7 @@ func (a *admission) settle(k *keyCluster) {
 		return
 	}
 	if k.awaited != 0 {
-		k.awaited = 0
+		k.awaited, k.quietRuns = 0, k.quietRuns+1
 		slices.SortStableFunc(k.ready, func(l, m *line) int { return cmp.Compare(l.changedAt, m.changedAt) })
 	}
 	for !k.isSettled() {
@@ -267,7 +270,7 @@ func (a *admission) wakeIfFed(w *waiter) (isDecided bool) {
 
 // wake gives a waiter the next turn.
 func (a *admission) wake(w *waiter, from *line) {
-	w.from, w.turn = from, a.replica.host.NextTicket()
+	w.from, w.turn, w.lines[0].keyCluster().quietRuns = from, a.replica.host.NextTicket(), 0
 	a.waiters.move(w, woken)
 	for _, l := range w.lines {
 		a.waiters.markUnchecked(l)

@@ -24,8 +24,6 @@ import (
 var ErrHungUp = errors.New("the client has hung up")
 
 const (
-	// longestRound bounds a round, which its node may end sooner.
-	longestRound = 2 * time.Minute
 	// A round that fails is followed by the next at once, unless two in a row have ended within heldRound. That adds
 	// little traffic to an outage, and the waiter is at its node when that ends, so that no later one passes it.
 	heldRound = 500 * time.Millisecond
@@ -197,7 +195,7 @@ func (b *blockingPop) wrapped(id []byte, args [][]byte) (whole [][]byte) {
 // round has a command wait at the primary of its key.
 func (b *blockingPop) round(ctx context.Context, mode turns.WaitMode, key []byte, args [][]byte) (Reply, error) {
 	microseconds := func(d time.Duration) string { return strconv.FormatInt(max(d.Microseconds(), 0), 10) }
-	limit := min(b.deadline-now()+time.Microsecond, longestRound)
+	limit := min(b.deadline-now()+time.Microsecond, turns.LongestRound)
 	if b.isLooking {
 		limit = 0
 	} else if b.leaveStream != nil && !b.isOver() {

@@ -48,6 +48,9 @@ func (x *execution) apply() error {
 		return err
 	case call.Delivery:
 		return x.applyDelivery()
+	case call.Barrier:
+		tx.RunOn(x.coroutine)
+		return x.applyBarrier()
 	case call.Grant:
 		return x.applyGrant()
 	case call.Recount:

@@ -39,6 +39,8 @@ type Wait struct {
 	Parker
 	Command *command.Command
 	host    *Host
+	// atCore is nil at a gateway.
+	atCore *call.Wait
 	// denied is the reply, if the wait has been given up because its user may no longer run the command.
 	denied error
 	// isEnding says that it counts in its host's Ending.
@@ -60,8 +62,11 @@ func (w *Wait) Deny(reason func() error) {
 	}
 }
 
-// Recall ends a wait as its timeout would, for a change of users.
+// Recall ends a wait as its timeout would, for a change of users. A round keeps its place.
 func (w *Wait) Recall() {
+	if w.atCore != nil {
+		w.atCore.IsCutShort.Store(true)
+	}
 	w.noteEnding()
 	w.TimeOut()
 }
@@ -139,7 +144,11 @@ func (op *Call) ParkAtCore(parsed *command.Command, wait *call.Wait, timeout tim
 		ln.heardAt.Store(int64(ln.worker.now))
 		wait.IsSilent = ln.isSilent
 	}
-	timer, unpark := time.AfterFunc(timeout, timeOut), op.Then
+	ln.parked[op].atCore = wait
+	timer, unpark := time.AfterFunc(timeout, func() {
+		wait.IsCutShort.CompareAndSwap(false, wait.Limit > timeout)
+		timeOut()
+	}), op.Then
 	op.Wait, op.Takes, op.AtBackup = wait, parsed.Takes(), false
 	op.Then = func(*Call) {
 		timer.Stop()

@@ -52,6 +52,9 @@ func (h *handler) parkForRound(op *conn.Call, whole *command.Command) {
 	default:
 		round := min(time.Duration(limit)*time.Microsecond, h.server.currentMap().IDRetention/roundsPerRetention)
 		wait := &call.Wait{Mode: mode, Age: time.Duration(age) * time.Microsecond, StartBy: &h.roundsStartBy}
+		if wait.Limit = time.Duration(limit) * time.Microsecond; wait.Limit >= call.LongestRound {
+			wait.Limit = longestAge
+		}
 		if wait.Age > longestAge {
 			wait.Age, wait.Since = 0, call.FarFuture-wait.Age
 		}

@@ -35,6 +35,10 @@ const (
 	Agreement
 	// Delivery trims the outbox of the feeds. It needs clustermap.Level6.
 	Delivery
+	// Places tells the next primary who waits for which key, and changes nothing. It needs clustermap.Level7.
+	Places
+	// Barrier stops the log if one of some keys has been filled lately. It needs clustermap.Level7.
+	Barrier
 )
 
 // A payload's first byte gives its kind. Any other value is a command's version.
@@ -45,6 +49,8 @@ const (
 	grantTag     = 0x83
 	recountTag   = 0x84
 	agreementTag = 0x85
+	placesTag    = 0x86
+	barrierTag   = 0x87
 	deliveryTag  = 0x8f
 )
 
@@ -68,6 +74,10 @@ func KindOf(payload []byte) Kind {
 		return Agreement
 	case deliveryTag:
 		return Delivery
+	case placesTag:
+		return Places
+	case barrierTag:
+		return Barrier
 	}
 	return Command
 }
@@ -88,6 +98,27 @@ func RecountPayload(name []byte) []byte { return append([]byte{recountTag}, name
 
 // AgreementPayload returns the payload of an Agreement.
 func AgreementPayload() []byte { return []byte{agreementTag} }
+
+// PlacesPayload returns the start of the payload of Places. Package serve defines the rest.
+func PlacesPayload() []byte { return []byte{placesTag} }
+
+// BarrierPayload returns the payload of a Barrier, for what some entries just before it have done to some keys.
+func BarrierPayload(entries uint64, keys []string) []byte {
+	payload := wire.AppendUint([]byte{barrierTag}, entries)
+	for _, key := range keys {
+		payload = wire.AppendBytes(payload, key)
+	}
+	return payload
+}
+
+// ParseBarrier returns what BarrierPayload was given.
+func ParseBarrier(payload []byte) (entries uint64, keys [][]byte, _ error) {
+	in := wire.NewReader(payload[1:])
+	for entries = in.Uint(); in.Len() > 0; {
+		keys = append(keys, in.Bytes())
+	}
+	return entries, keys, in.Err()
+}
 
 // DeliveryPayload returns the payload of a Delivery of all that precedes an offset.
 func DeliveryPayload(offset uint64) []byte { return wire.AppendUint([]byte{deliveryTag}, offset) }

@@ -15,6 +15,13 @@ type Wait struct {
 	Since time.Duration
 	// Began is that moment on the core's clock. The core sets it when the request arrives.
 	Began time.Duration
+	// Limit is how much longer the caller of a round will wait, in this round and later ones. Deadline is when that ends, on the core's clock.
+	Limit, Deadline time.Duration
+	// IsCutShort is set before Ended if the node ends a round whose caller will come back.
+	IsCutShort atomic.Bool
+	// HasArrived belongs to the core, and says that a round has been counted as back. PlacedUntil is when the place that it has filled was to end.
+	HasArrived  bool
+	PlacedUntil time.Duration
 	// Turn is set by the core when the request is logged. It orders one that has never waited among the waiters, should it have to start again.
 	Turn uint64
 	// Ended may be set at any time. Whoever sets it must then have Review called on the core.
@@ -29,6 +36,9 @@ type Wait struct {
 
 // FarFuture is a Unix time. A round gives its Since as the age that it will have then, by which a node of release 0.3 orders it too.
 const FarFuture = 140 * 365 * 24 * time.Hour
+
+// LongestRound is the limit of a round whose caller has that much time left, or more. Its node may end it sooner.
+const LongestRound = 2 * time.Minute
 
 // IsLate reports whether a time is past StartBy. The wait may be nil.
 func (w *Wait) IsLate(unixMilli int64) bool {

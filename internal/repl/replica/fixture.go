@@ -43,6 +43,9 @@ func (f Fixture) CommitUpTo(seq clustermap.Seq) { f.synced, f.commit = seq, seq 
 // Depose has the replica forget that it leads, and tells nobody.
 func (f Fixture) Depose() { f.lead = nil }
 
+// Drain begins a handover.
+func (f Fixture) Drain() { f.lead.handover.draining = true }
+
 // SetMarker makes an entry the first of the epoch.
 func (f Fixture) SetMarker(seq clustermap.Seq) { f.lead.marker = seq }
 
