@@ -23,3 +23,7 @@ A lone share does not wait in place while it holds others, and takes contended s
 ## Cost
 
 Matches whose shares are alone take turns on a key.
+
+## Still open
+
+A plain read in a share that holds its keys with others still fails alone, if an earlier share has made its reply too long. It removes nothing, but its block's writes have run. To end that, every match that returns data would have to take turns.

@@ -24,6 +24,8 @@ A second look, by reading only, found none of these cures small, and built none.
 | One line for both RESP versions | A line has its order from its one link, and a link has one version. `XREADGROUP` and `BZPOPMIN` answer differently in the two |
 | Hold a pop across slots as others are held | Its block has locked other slots by then, and the read that looks for a waiter waits for locks. Two such blocks could wait for each other |
 
+**A move and the end of a round no longer cost a waiter its place,** since [the primary keeps it](waiter-loses-its-place.md). The table above still holds for a failover.
+
 Found by the review of c65b260.
 
 **How it showed.** A job that was pushed during a failover went to any of three waiters. And a block that pushed to two lists gave the first one to a later waiter.
