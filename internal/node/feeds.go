@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -31,7 +32,8 @@ const (
 	// An outbox is trimmed after trimInterval, or sooner if one of trimParts of its limit has been delivered.
 	trimInterval, trimParts = 2 * time.Second, 16
 	// longestDelivery ends a round whose stream does not take its batch. The next starts again from what the node then leads.
-	longestDelivery = 5 * time.Second
+	// That repeats the whole round, so a stream that is merely slow must never meet it.
+	longestDelivery = time.Minute
 	// worryingFeedLag is longer than a failover.
 	worryingFeedLag = 10 * time.Second
 )
@@ -51,9 +53,14 @@ type pumpState struct {
 	sync.Mutex
 	// oldest is the time of the oldest change in this round, or 0 if the pump has caught up.
 	oldest int64
-	// failure is the last, and failingSince the first's time, since a round has counted.
-	failure      error
-	failingSince time.Time
+	// stalls has the deliveries that are under way, or have ended the last round.
+	stalls map[shardOfFeed]stall
+}
+
+// A stall is the wait for one stream, with its last failure.
+type stall struct {
+	since time.Time
+	cause error
 }
 
 // An outboxCursor says how far every stream has an outbox, as far as this primary knows.
@@ -91,7 +98,7 @@ func (n *Node) pumpFeeds(ctx context.Context) {
 		for more := true; more && len(n.Map().Events.Feeds) > 0 && !n.Map().Restore.UnderWay() && ctx.Err() == nil; {
 			more = p.round(ctx)
 		}
-		p.note(func(s *pumpState) { s.oldest, s.failure = 0, nil })
+		p.note(func(s *pumpState) { s.oldest, s.stalls = 0, nil })
 	})
 }
 
@@ -114,7 +121,7 @@ func (p *pump) round(ctx context.Context) (more bool) {
 	if !p.deliverAll(ctx, m, sorted.deliveries) {
 		return true
 	}
-	p.note(func(s *pumpState) { s.failure = nil })
+	p.note(func(s *pumpState) { s.stalls = nil })
 	p.OnCore(func() {
 		for _, l := range loads {
 			l.cursor.delivered = max(l.cursor.delivered, l.end)
@@ -249,14 +256,17 @@ func putPayload(key string, feedID uint64, batch []byte) []byte {
 	return command.FeedPut.OwnPayload([]byte(key), binary.AppendUvarint(nil, feedID), batch)
 }
 
+var errNoAnswer = errors.New("it has yet to answer")
+
 var errBatchOutdated = errors.New("the cluster's role has changed, or it is being restored")
 
 // deliver tries until the stream has the batch, or its feed has been deleted. A batch belongs to the term in which it was read,
 // since the cluster may have another's history after that.
-func (p *pump) deliver(round context.Context, term uint64, d *delivery) error {
-	ctx, cancel := context.WithTimeout(round, longestDelivery)
+func (p *pump) deliver(ctx context.Context, term uint64, d *delivery) error {
+	ctx, cancel := context.WithTimeout(ctx, longestDelivery)
 	defer cancel()
 	frame := append([]byte{scriptsCommand}, putPayload(d.key, d.feed, d.batch.Bytes)...)
+	p.noteStall(d, errNoAnswer)
 	for {
 		switch m := p.Map(); {
 		case !m.Standby.Role.ServesClients() || m.Standby.Term != term || m.Restore.UnderWay():
@@ -266,36 +276,37 @@ func (p *pump) deliver(round context.Context, term uint64, d *delivery) error {
 		}
 		reply, err := p.courier.askPrimary(ctx, d.partition, frame)
 		if message := resp.ErrorMessage(reply); err == nil && message == "" {
+			p.note(func(s *pumpState) { delete(s.stalls, d.shardOfFeed) })
 			return nil
 		} else if err == nil {
 			err = errors.New(message)
 		}
-		if round.Err() == nil { // or else another stream is at fault
-			p.noteFailure(fmt.Errorf("%s: %w", d.key, err))
-		}
+		p.noteStall(d, err)
 		if sleep.For(ctx, pumpInterval); ctx.Err() != nil {
 			return err
 		}
 	}
 }
 
-func (p *pump) noteFailure(err error) {
+func (p *pump) noteStall(d *delivery, cause error) {
 	p.note(func(s *pumpState) {
-		if s.failure == nil {
-			s.failingSince = time.Now()
+		if s.stalls == nil {
+			s.stalls = map[shardOfFeed]stall{}
 		}
-		s.failure = err
+		s.stalls[d.shardOfFeed] = stall{cmp.Or(s.stalls[d.shardOfFeed].since, time.Now()), fmt.Errorf("%s: %w", d.key, cause)}
 	})
 }
 
-// stall returns for how long the pump has delivered nothing, and why.
-func (s *pumpState) stall() (time.Duration, error) {
+// stall returns the longest, and its cause.
+func (s *pumpState) stall() (longest time.Duration, cause error) {
 	s.Lock()
 	defer s.Unlock()
-	if s.failure == nil {
-		return 0, nil
+	for _, one := range s.stalls {
+		if length := time.Since(one.since); length > longest {
+			longest, cause = length, one.cause
+		}
 	}
-	return time.Since(s.failingSince), s.failure
+	return longest, cause
 }
 
 func (n *Node) feedLag() time.Duration {
@@ -324,8 +335,8 @@ func (n *Node) feedFigures() []figure {
 }
 
 func (n *Node) findFeedLag(found *control.Findings) {
-	if stall, cause := n.pumped.stall(); stall >= worryingFeedLag {
-		found.Problem("it has delivered nothing to the feeds for %v, since it can't write to %v", stall.Round(time.Second), cause)
+	if length, cause := n.pumped.stall(); length >= worryingFeedLag {
+		found.Problem("it has delivered nothing to the feeds for %v, since it can't write to %v", length.Round(time.Second), cause)
 	} else if lag := n.feedLag(); lag >= worryingFeedLag {
 		found.Notice("its changes reach the feeds %v late", lag.Round(time.Second))
 	}

@@ -147,8 +147,8 @@ func (r *reaper) outrunsPump(p *values.Partition) bool {
 	if state := p.Feeds(); state.Head == state.Tail || int64(state.Tail-state.Head) < feed.OutboxLimit(p.Events())/2 {
 		return false
 	}
-	stall, _ := r.pumped.stall()
-	return stall < worryingFeedLag
+	length, _ := r.pumped.stall()
+	return length < worryingFeedLag
 }
 
 // reap leaves a failure to the next search, which finds the same keys.

@@ -6,8 +6,8 @@
 
 **Cause.** A delivery was retried until it succeeded or its feed was deleted, whatever became of the cluster.
 
-**Fix.** A delivery ends after 5 s, and at once if the role or term changes or a restore begins. Its round then counts for nothing, and the next reads the outboxes afresh. Status fails once a node has delivered nothing for 10 s.
+**Fix.** A delivery ends after a minute, and at once if the role or term changes or a restore begins. Its round then counts for nothing, and the next reads the outboxes afresh. Status fails once a node has waited 10 s for one stream. A first version gave up after 5 s. On a starved machine, a round of 1,024 streams then never ended, since one of them always took that long.
 
-**Cost.** While one stream is stuck, the others get the same round every 5 s, and drop it.
+**Cost.** While one stream is stuck, the others get the same round each minute, and drop it.
 
 **Test.** `TestFormerSourceGivesUpWhatItCouldNotDeliver`.
