@@ -9,6 +9,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
 
@@ -75,9 +76,12 @@ func (r *request) askForOvertaking(ctx context.Context) *redis.RawCmd {
 	return redis.NewRawCmd(ctx, slices.Concat([]any{"TALLOW", "PARK", "POP", time.Since(r.began).Microseconds(), 0}, r.unpinned)...)
 }
 
-// takeOvertaking takes a reply that is no fault. Unless that has entries, the pinned read follows.
+// takeOvertaking takes a reply that is no fault. Unless that has entries, or says that nobody knows them, the pinned read follows.
 func (r *request) takeOvertaking(err error) {
-	if r.unpinned = nil; err == nil && !isNull(r.rawReply()) && !bytes.HasPrefix(r.rawReply(), []byte("+")) {
+	switch r.unpinned = nil; {
+	case err == nil && !isNull(r.rawReply()) && !bytes.HasPrefix(r.rawReply(), []byte("+")):
 		r.answer(nil)
+	case err != nil && err.Error() == command.ErrReadTooLate.Error():
+		r.giveUp(err)
 	}
 }

@@ -28,7 +28,8 @@ type request struct {
 	block    *block
 	wait     *wait
 	pins     []pin
-	// began is when those were first asked for. unpinned is the command as it was, while it must look for what has overtaken them.
+	// began is when the call was made, or the commands before it in its pipeline were answered.
+	// unpinned is the command as it was, while it must look for what has overtaken them.
 	began    time.Time
 	unpinned []any
 	// begin is called once all before it have their results, and may settle it.

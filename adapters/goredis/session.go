@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -64,6 +65,7 @@ func (s *session) prepare(ctx context.Context, cmds []redis.Cmder) (*table, [][]
 
 // run sends the commands that have keys or effects, and leaves the others to passOn, in their order.
 func (s *session) run(ctx context.Context, cmds []redis.Cmder, passOn redis.ProcessPipelineHook) error {
+	began := time.Now()
 	table, commands, err := s.prepare(ctx, cmds)
 	if err != nil {
 		return failAll(cmds, err)
@@ -106,6 +108,9 @@ func (s *session) run(ctx context.Context, cmds []redis.Cmder, passOn redis.Proc
 			// It goes in a round, and a node says what is wrong with it. go-redis would fail to route it, with an error like that of a fault.
 		case len(r.slots) == 0 && (!r.writes || isFlush(name) && s.adapter.cluster != nil):
 			r.runApart(func() error { return s.runKeyless(ctx, cmd, passOn) })
+		}
+		if len(requests) == 0 {
+			r.began = began
 		}
 		requests = append(requests, r)
 	}

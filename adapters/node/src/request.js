@@ -4,7 +4,7 @@ import { reach } from "./failures.js";
 import { idOfCommand } from "./ids.js";
 import { stage, stagesOf } from "./stages.js";
 import { changesSettings, lower, slotOf } from "./table.js";
-import { isFault, isTooLong, passed, UnknownError, verdictOfReply } from "./verdict.js";
+import { isFault, isTooLong, passed, readTooLate, UnknownError, verdictOfReply } from "./verdict.js";
 import { pinsOf, slowPin, Wait } from "./wait.js";
 
 /** @import {Stem} from "./ids.js" */
@@ -56,8 +56,8 @@ export class Request {
   wait;
   /** @type {ReturnType<typeof pinsOf>} */
   pins = [];
-  /** When those were first asked for. */
-  #began = 0;
+  /** When the call was made, or the client's earlier commands that it must not see were answered. */
+  began = performance.now();
   /** @type {Args | undefined} The command as it was, while it must look for what has overtaken them. */
   unpinned;
   /** @type {(() => unknown) | undefined} This runs it in place of any round. */
@@ -175,11 +175,8 @@ export class Request {
 
   /** @returns {Args[]} The commands that go on the wire. */
   attempt() {
-    if (this.pins.length > 0) {
-      this.#began ||= performance.now();
-      return this.pins.map(({ key }) => ["XREVRANGE", key, "+", "-", "COUNT", "1"]);
-    }
-    if (this.unpinned) return [["TALLOW", "PARK", "POP", String(Math.floor((performance.now() - this.#began) * 1000)), "0", ...this.unpinned]];
+    if (this.pins.length > 0) return this.pins.map(({ key }) => ["XREVRANGE", key, "+", "-", "COUNT", "1"]);
+    if (this.unpinned) return [["TALLOW", "PARK", "POP", String(Math.floor((performance.now() - this.began) * 1000)), "0", ...this.unpinned]];
     if (this.isFencing) return [["ONCE", String(this.id), "EXISTS", this.#key]];
     if (this.lookup === "due") return [["ONCE", String(this.id), "WATCHID", this.#key, String(this.watch)]];
     const commands = this.wait ? [this.wait.apply(this.commands[0] ?? [])] : this.#opener.concat(this.commands);
@@ -209,14 +206,15 @@ export class Request {
     for (const [i, { fromEnd }] of this.pins.splice(0).entries()) {
       if (Array.isArray(replies[i])) args[args.length - fromEnd] = /** @type {Args[]} */ (replies[i])[0]?.[0] ?? "0";
     }
-    if (performance.now() - this.#began >= slowPin) this.unpinned = this.commands[0];
+    if (performance.now() - this.began >= slowPin) this.unpinned = this.commands[0];
     this.commands[0] = args;
   }
 
-  /** @param {unknown} reply One that is no fault. Unless it has entries, the pinned read follows. */
+  /** @param {unknown} reply One that is no fault. Unless it has entries, or says that nobody knows them, the pinned read follows. */
   takeOvertaking(reply) {
     this.unpinned = undefined;
-    if (reply && typeof reply === "object" && !Buffer.isBuffer(reply) && !(reply instanceof Error)) this.settle(reply);
+    const ends = reply instanceof Error ? reply.message.startsWith(readTooLate) : reply && typeof reply === "object" && !Buffer.isBuffer(reply);
+    if (ends) this.settle(reply);
   }
 
   /** Has the next attempt end the doubt, if it can. A caller's ID must stay usable. */

@@ -24,6 +24,8 @@ export class Rounds {
   #busy = new Set();
   /** @type {Map<string, number>} The rounds that have failed in a row. */
   #failures = new Map();
+  /** @type {Map<number, number>} When each slot's latest write, wait or command of a pipeline was answered. */
+  #answeredAt = new Map();
   #isScheduled = false;
   #ids = new Ids();
 
@@ -118,7 +120,19 @@ export class Rounds {
         if (!request.isUnderWay) request.giveUp(this.library.isClosed() ? this.library.closed() : this.library.error(outOfTurn), "follows");
       }
     }
+    const now = performance.now();
+    for (const { settled, writes, wait, batch, slots } of this.#requests) {
+      if (settled && (writes || wait || batch)) for (const slot of slots) this.#answeredAt.set(slot, now);
+    }
     this.#requests = this.#requests.filter((request) => !request.settled);
+  }
+
+  /**
+   * A read of $ begins only once those have ended, or it could return the client's own entry.
+   * @param {Request} request
+   */
+  #dateRead(request) {
+    for (const slot of request.slots) request.began = Math.max(request.began, this.#answeredAt.get(slot) ?? 0);
   }
 
   /** @param {Request} request */
@@ -156,7 +170,10 @@ export class Rounds {
   async #runRound(server, round) {
     this.#busy.add(server);
     this.#identify(round);
-    for (const request of round) request.isUnderWay = true;
+    for (const request of round) {
+      request.isUnderWay = true;
+      if (request.pins.length > 0) this.#dateRead(request);
+    }
     const attempts = round.map((request) => request.attempt());
     /** @type {Outgoing[]} */
     const wire = attempts.flatMap((commands, i) => commands.map((args) => /** @type {Outgoing} */ ([args, round[i]?.options])));

@@ -29,6 +29,8 @@ export function takeTurns(requests, atGateway, idleServerOf) {
     queues.set(server, queue);
     return true;
   };
+  /** @type {Map<number, string | undefined>} The table may have two nodes for a partition with edges. */
+  const serverOf = new Map();
   let isFirst = true;
   for (const request of requests) {
     if (request.isOwn) {
@@ -45,7 +47,10 @@ export function takeTurns(requests, atGateway, idleServerOf) {
     const followsMessages = line.messagesTo !== undefined;
     let goes = !line.isClosed && request.isReady && !request.partitions.some((each) => held.has(each));
     if (request.slots.length > 0) {
-      goes &&= !followsMessages && join(request, idleServerOf(request));
+      const [partition = 0] = request.partitions;
+      const server = serverOf.get(partition) ?? idleServerOf(request);
+      goes &&= !followsMessages && join(request, server);
+      if (goes) serverOf.set(partition, server);
       line.hasKeys = true;
       line.isClosed ||= atGateway && !goes;
       if (request.writes) for (const each of request.partitions) written.add(each);

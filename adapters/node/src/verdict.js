@@ -7,6 +7,7 @@
  */
 
 export const outOfTurn = "TRYAGAIN an earlier request was refused, so this one was not run";
+export const readTooLate = "ERR this read of $ has reached its primary too late";
 export const passed = "the write was refused, and a later one has run";
 export const misdated = /^(?:IDEXPIRED|ERR this request ID) .*\(time (\d+), era (\d+)\)$/;
 

@@ -1,5 +1,6 @@
 """Turns redis-py's calls into requests, and replies into what redis-py would return."""
 
+import time
 from asyncio import CancelledError
 from collections.abc import Mapping, Sequence
 from copy import copy
@@ -131,10 +132,13 @@ class Calls:
         commands = [self._fixed(args) for args, _ in calls]
         if any(text(command[0]).lower() in ("multi", "watch") for command in commands):
             raise exceptions.RedisError("MULTI and WATCH need a pipeline's own methods")
+        began = time.monotonic()
         table = yield from self.engine.table(commands)
-        requests, stem = [], Stem()
+        requests: list[Request] = []
+        stem = Stem()
         for number, (call, command) in enumerate(zip(calls, commands, strict=True)):
             request = Request([command], stem=stem, number=number)
+            request.began = 0 if requests else began
             request.undecoded = NEVER_DECODE in call[1]
             self._classify(table, request, id_of([call]))
             if self.walks and len(set(request.slots)) > 1:

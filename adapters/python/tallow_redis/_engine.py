@@ -187,8 +187,12 @@ class Engine:
         # Messages go to one node, which keeps their order.
         route = random.randrange(SLOT_COUNT) if route is None else route
         queues: dict[Address, list[Request]] = {}
+        # So does each partition, although the table may have two nodes for one with edges.
+        nodes: dict[int, Address] = {}
+        count = self.partition_count or SLOT_COUNT
         for request in requests:
-            address = primaries[request.slots[0] if request.slots else route]
+            slot = request.slots[0] if request.slots else route
+            address = nodes.setdefault(slot * count // SLOT_COUNT, primaries[slot])
             queues.setdefault(address, []).append(request)
         return queues
 

@@ -18,6 +18,7 @@ from ._verdict import (
     FAULTS,
     OUT_OF_TURN,
     PASSED,
+    READ_TOO_LATE,
     TOO_LONG,
     UnknownError,
     Verdict,
@@ -103,8 +104,9 @@ class Request:
     wait: Wait | None = None
     # A repeat of a $ would skip the entries that came meanwhile. So each is first replaced with its stream's newest ID.
     pins: dict[int, Any] | None = None
-    # When those were first asked for, and the command as it was, while it must look for what has overtaken them.
+    # When the call was made, or the commands before it in its pipeline were answered.
     began: float = 0
+    # The command as it was, while it must look for what has overtaken its pins.
     unpinned: Args | None = None
     # This runs it in place of any round.
     run: Callable[[], Steps[Any]] | None = None
@@ -185,9 +187,9 @@ class Request:
         self.commands, self.pins = [args], None
 
     def take_overtaking(self) -> None:
-        """Take a reply that is no fault. Unless that has entries, the pinned read follows."""
+        """Take a reply that is no fault. Unless that has entries, or says that nobody knows them, the pinned read follows."""
         self.unpinned = None
-        if isinstance(self.result, list | dict):
+        if isinstance(self.result, list | dict) or READ_TOO_LATE in str(self.result):
             self.answer(self.result)
 
     def may_redate(self, later: Sequence["Request"]) -> bool:

@@ -10,6 +10,7 @@ from redis import exceptions
 from redis._parsers.base import BaseParser
 
 OUT_OF_TURN = "an earlier request was refused, so this one was not run"
+READ_TOO_LATE = "this read of $ has reached its primary too late"
 PASSED = "the write was refused, and a later one has run"
 PARTLY_APPLIED = "UNKNOWN the command was applied to only some of its slots: "
 MISDATED = re.compile(r"(?:IDEXPIRED|ERR this request ID) .*\(time (\d+), era (\d+)\)$")
