@@ -90,4 +90,4 @@ the same in both runs. So no rule is right in both, unless clocks or delays are 
 What can be known is used. The gateway looks up the stream's end, and then sends the read once with its age. The primary resolves `$` to the stream's end that long ago
 (`stream/history.go`). A generated ID is its own date, so this needs no state, and holds through any number of failovers, moves and restarts.
 The age leaves out that one request's time on its way, so the error is on the side on which a plain server also errs.
-Entries with IDs of the client's choice carry no date. Every replica notes the latest 65,536 of those in memory as it applies them; [beyond that](bugs/N34.md) they can be skipped.
+Entries with IDs of the client's choice carry no date. Every replica notes the latest 65,536 of those in memory as it applies them; a read from [beyond that](bugs/late-read-skips-an-entry.md) is refused.

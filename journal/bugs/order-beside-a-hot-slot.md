@@ -19,4 +19,4 @@ A tester of the record (a model) showed that an adapter's pipeline lost its orde
 - A primary that leads nothing else keeps one slot, or it would vanish from `CLUSTER SLOTS`, and scans would miss its keys.
 - redis-py follows a `MOVED` for one slot, and fetches all slots only after five. It so keeps two nodes for a partition until it next uses the other slot, which is redirected too.
 
-An adapter could cure both for its own users, by sending a partition's commands to one node as the Go client does.
+These strike only stock clients. Every adapter sends a partition's commands to the node of the first, which `TestPipelineSendsAPartitionWithEdgesToOneNode` shows.
