@@ -66,6 +66,14 @@ Freed space shows only after a compaction. A first version went on giving up rec
 The search's trials last 1.5 s, and its ranges overlap, so the first ratio is rough. The feed stayed within 0.1 s, and had no gap.
 In a profile, capture took 2.4% of all nodes' samples, and the stream 5%. The stream's replicas may share nodes with the board's, and placement does not yet keep them apart.
 
+The fixes of level 7 cost nothing that a very busy machine could show. These are three alternate runs of one pipelined client at a gateway, with a feed of every key:
+
+| a second | 0.5.0 | 0.6.0 |
+| --- | --- | --- |
+| `ZINCRBY` | 407 (in a stall), 16,358, 14,388 | 10,531, 15,313, 14,727 |
+| `SET` of 100 KB | 254, 259, 182 | 296, 199, 210 |
+| `MSET` of two slots under a kept ID | 153, 168, 174 | 235, 198, 215 |
+
 ## What went wrong
 
 - A restore refused every cluster with a feed, whose stream comes back at once after `FLUSHALL`. Its count now leaves streams out.
