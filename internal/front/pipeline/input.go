@@ -17,6 +17,8 @@ const (
 	// longestChain is how long commands may be refused only for following one another, and also how long a drain may take at first.
 	// Each drain that runs out of time doubles that for the next, up to longestDrain, since the client may have much to resend.
 	longestChain, longestDrain = 250 * time.Millisecond, 8 * time.Second
+	// mostDrainRounds bounds how often a drain goes on. A client with a fixed window may stop at the same place in a pipeline each time.
+	mostDrainRounds = 8
 )
 
 // A readState says whether input is waiting.
@@ -69,6 +71,10 @@ type input struct {
 	causedAt, followedAt time.Duration
 	// drained is the last command of the latest drain. No later command follows that, except in its declared pipeline.
 	drained uint64
+	// drainGoesOnTo is the end of that pipeline. Its rest is refused, and would begin another chain, so the drain goes on as that
+	// arrives. It could not have waited for it, since the client may need replies before it sends more.
+	drainGoesOnTo uint64
+	drainRounds   int
 	// failedDrain is how long the latest drain had, if that was not enough.
 	failedDrain time.Duration
 	// isDrainDue says that a spread block has just been refused for overload.
@@ -147,10 +153,16 @@ func (p *Pipeline) BeforeSending(now time.Duration, heldBack bool) bool {
 		p.beginDrain()
 	}
 	p.isDrainDue = false
+	if head := p.replies.head; head != nil && head.Number > p.drained && head.Number <= p.drainGoesOnTo && p.mayDrain() {
+		p.reading, p.resumeAt = draining, now+p.drainTime()
+	}
 	if p.reading == draining {
 		isDone := backlog.IsEmpty && p.open.newest == nil && p.owner.HasDelivered()
 		if !isDone && now < p.resumeAt && !p.HasLeft() {
 			return p.owesTaken()
+		}
+		if p.drainGoesOnTo, p.drainRounds = 0, p.drainRounds+1; isDone && p.drainRounds < mostDrainRounds {
+			p.drainGoesOnTo = p.declared.last
 		}
 		if p.causedAt, p.reading, p.failedDrain = now, behind, p.drainTime(); isDone {
 			p.drained, p.failedDrain = p.count, 0
@@ -187,9 +199,13 @@ func (p *Pipeline) AfterSending() {
 
 // beginDrain does so if it may. Earlier refusals may still be on their way, as on a full network they always are.
 func (p *Pipeline) beginDrain() {
-	if p.mode == Ordered && !p.HasLeft() && p.reading != draining && p.blocker == nil && !p.declared.has(p.count+1) {
-		p.reading, p.resumeAt = draining, p.now+p.drainTime()
+	if p.mayDrain() && !p.declared.has(p.count+1) {
+		p.reading, p.resumeAt, p.drainRounds = draining, p.now+p.drainTime(), 0
 	}
+}
+
+func (p *Pipeline) mayDrain() bool {
+	return p.mode == Ordered && !p.HasLeft() && p.reading != draining && p.blocker == nil
 }
 
 // drainTime leaves a client without request IDs its answer before it gives up.
