@@ -25,6 +25,8 @@ type Census struct {
 	LacksRecovery bool `cbor:",omitempty"`
 	// Crowded lists the machines that had two members of one set in that map.
 	Crowded []string `cbor:",omitempty"`
+	// Places has where each node was in that map, with node n at index n-1. It is kept from Level7 on.
+	Places []Place `cbor:",omitempty"`
 }
 
 // CountedFolder is the one on which a node would have learned of any map that the controllers lack.
@@ -43,11 +45,11 @@ type Inquest struct {
 
 // takeCensus keeps to the earlier folder of a node that has lost it since an earlier census.
 func (s *State) takeCensus(suspect bool) {
-	next := &Census{Suspect: suspect, Crowded: crowdedMachines(s.Map)}
+	next := &Census{Suspect: suspect, Crowded: crowdedMachines(s.Map), Places: placesIn(s.Map)}
 	counted := make(map[clustermap.NodeID]bool)
 	if s.Census != nil {
 		next.Suspect, next.Dormant, next.Crowded = suspect || s.Census.Suspect, s.Census.Dormant, s.Census.Crowded
-		next.Rebuilt, next.LacksRecovery = s.Census.Rebuilt, s.Census.LacksRecovery
+		next.Rebuilt, next.LacksRecovery, next.Places = s.Census.Rebuilt, s.Census.LacksRecovery, s.Census.Places
 		for _, folder := range s.Census.Folders {
 			if node := folder.Member.Node; !s.keeps(folder) || s.Map.Node(node).Removed && !s.leftHeard(node) {
 				next.Folders, counted[node] = append(next.Folders, folder), true
@@ -147,20 +149,13 @@ func (d *Director) canDoWithout(absentees []clustermap.NodeID, p *clustermap.Par
 	if d.state.Census.Suspect || d.state.Census.Rebuilt { // a holder may be new, and known only to the missing machines (R18)
 		borne = min(borne, leastIntroducers-1)
 	}
-	var missing []*clustermap.Node // one of each machine
-	tooMany := func(id clustermap.NodeID) bool {
-		node := m.Node(id)
-		together := func(other *clustermap.Node) bool {
-			return other == node || other.Machine == node.Machine && !slices.Contains(d.state.Census.Crowded, node.Machine)
+	missing := slices.Clone(absentees)
+	for _, replica := range p.Replicas {
+		if !d.isOnHand(p, replica.Node) && !slices.Contains(missing, replica.Node) {
+			missing = append(missing, replica.Node)
 		}
-		if !slices.ContainsFunc(missing, together) {
-			missing = append(missing, node)
-		}
-		return len(missing) > broken.If("R15 an inquest does without one machine too many", borne+1, borne)
 	}
-	return !slices.ContainsFunc(absentees, tooMany) && !slices.ContainsFunc(p.Replicas, func(replica clustermap.Replica) bool {
-		return !d.isOnHand(p, replica.Node) && tooMany(replica.Node)
-	})
+	return d.state.Census.mostInOneSet(m, missing) <= broken.If("R15 an inquest does without one machine too many", borne+1, borne)
 }
 
 // isOnHand reports whether a replica has said where its log ends or, before p is sealed, is there to say it.
@@ -189,6 +184,7 @@ func (e *edit) closeInquest(i Inquest) {
 	}
 	f := *e.Failovers[p.ID]
 	f.Least = new(highest(f.Latest))
+	f.BesideLeast = e.Census.beside(f.Least.From.Node, p.InSync)
 	e.release(p.ID)
 	epoch, dated := leap(e.Map, p.Epoch, p.Dated, i.At)
 	e.seal(p.ID, epoch, f)

@@ -33,6 +33,8 @@ type Failover struct {
 	Floor *clustermap.Position
 	// Least is the highest answer of an inquest. A replica may have joined the set unseen, so no floor is lower.
 	Least *Answer `cbor:",omitempty"`
+	// BesideLeast lists the members that can't have been in one set with its sender, since they shared its machine.
+	BesideLeast []clustermap.NodeID `cbor:",omitempty"`
 	// Successor is the node that the last leader recommended.
 	Successor clustermap.NodeID
 	// Tried lists the leaders of the latest epochs, which others now get to precede.
@@ -79,11 +81,15 @@ func (f Failover) withAnswers(m *clustermap.Map, p *clustermap.Partition, answer
 // keepToInquest raises the floor to Least. That may be an uncommitted tail that has since been lost with its disk,
 // so it gives way to the answers of all replicas, if no more than a quorum of copies are empty, that one included.
 func (f *Failover) keepToInquest(m *clustermap.Map, p *clustermap.Partition) {
-	empty := 1
+	empty, counted := 0, false
 	for _, member := range p.InSync {
-		if answer, _ := firstAnswer(member.Node, f.Latest); member.Node != f.Least.From.Node && answer.EmptyFor(member) {
+		if answer, _ := firstAnswer(member.Node, f.Latest); answer.EmptyFor(member) {
 			empty++
+			counted = counted || member.Node == f.Least.From.Node || slices.Contains(f.BesideLeast, member.Node)
 		}
+	}
+	if !counted {
+		empty++
 	}
 	least := f.Least.End
 	if len(f.Latest) == len(p.Replicas) && empty <= m.LeastQuorum(p) && highest(f.Latest).End.Less(least) {

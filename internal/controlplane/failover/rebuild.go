@@ -92,7 +92,7 @@ func (s *State) doubtBase(base *clustermap.Map, offers []*control.Offer) {
 	if broken.Rule("R15 a rebuild holds nothing") {
 		return
 	}
-	s.Census = &Census{Rebuilt: true, Crowded: crowdedMachines(base)}
+	s.Census = &Census{Rebuilt: true, Crowded: crowdedMachines(base), Places: placesIn(base)}
 	for _, node := range base.Nodes {
 		folder := CountedFolder{node.Member(), node.Disk}
 		if node.Forgot {

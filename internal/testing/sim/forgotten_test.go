@@ -180,6 +180,24 @@ var otherMachineScenarios = []scenario{
 		s.expectRead(last)
 		s.until("d is in the set", func() bool { return s.inSet(s.d) })
 	}},
+	{"machine_with_two_nodes_is_lost_after_a_third_has_visited_it", func(s script) {
+		s.awaitNewestLevel()
+		s.c.node.crash()
+		s.until("c has left the set", func() bool { return len(s.config().InSync) == 2 })
+		last, home := s.write(20), s.b.machine
+		s.strikeAll([]*instance{s.a, s.d}, (*world).crashNode)
+		s.b.machine = s.a.machine
+		s.restart(s.b)
+		s.pass(time.Second)
+		s.crashControllers()
+		s.swapDisk(s.a, s.newDisk())
+		s.swapDisk(s.d, s.newDisk())
+		s.b.machine = home
+		s.b.node.crash()
+		s.startControllers()
+		s.restart(s.instances...)
+		s.expectRead(last)
+	}},
 	{"members_of_a_set_that_shared_a_machine_for_a_while_need_no_third", func(s script) {
 		s.awaitNewestLevel()
 		s.strikeAll([]*instance{s.a, s.d}, (*world).crashNode)
