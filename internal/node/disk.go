@@ -75,7 +75,8 @@ func (n *Node) storeOptions() records.Options {
 	return records.Options{
 		Dir: n.folder.path(storeDir), FS: n.files(), Memory: n.budget.store, SortedSetsLike: n.budget.boards, OpenFiles: n.config.OpenFiles.Store, Post: n.Post,
 		DiskReserve: n.config.DiskReserve, OtherwiseFull: func() bool { return log.Stats().DiskFull },
-		Owner: n.folder.owner(), Reached: records.Stamp(log.NotedStore()), OnFlush: n.noteFlush, Verify: n.folder.Suspect,
+		ComingBytes: func() int64 { return 2 * log.Stats().PendingBytes }, // in the log, and then in the store
+		Owner:       n.folder.owner(), Reached: records.Stamp(log.NotedStore()), OnFlush: n.noteFlush, Verify: n.folder.Suspect,
 		OnScarce: func(belowReserve, short bool) { log.SetFrugal(logMustGiveWay(n.Map(), belowReserve, short)) },
 		Preload:  true,
 		OnFatal: func(err error) {

@@ -22,7 +22,7 @@ func (a *admission) awaitsDiskSpace(p pending) bool {
 	r := a.replica
 	h, c := r.host, p.Call
 	c.DiskNeed, c.Stops = p.diskNeed, p.stops
-	onlyAdds := c.MayGrow && c.DiskNeed == 0 && len(c.Streaming) == 0 // like most writes, which are spared the question
+	onlyAdds := c.MayGrow && c.DiskNeed == 0 && len(c.Streaming) == 0 && !c.IsLong() // like most writes, which are spared the question
 	if onlyAdds {
 		return false
 	}

@@ -14,7 +14,7 @@ import (
 // The disk is budgeted like memory. Its free space is promised in this order:
 //
 //	floor        a little for the node's small files, and what Pebble has yet to flush
-//	jobs         results that are being streamed, and layers that Pebble has yet to be given
+//	jobs         results that are being streamed, layers that Pebble has yet to be given, and entries that the log has yet to write
 //	compaction   the output of the largest one that Pebble may start, whose input goes only at its end
 //	reserve      for the log, and for what is admitted before the news of a shortage has spread
 //	growth       whatever is left
@@ -50,6 +50,8 @@ type Options struct {
 	OnScarce func(belowReserve, short bool)
 	// OtherwiseFull, if set, reports that space can't be had whatever is free, as under a quota.
 	OtherwiseFull func() bool
+	// Coming, if set, returns the space that writes which have been accepted will take, and that neither the disk nor the store shows yet.
+	Coming func() int64
 	// Inflow counts the bytes that Pebble has been given.
 	Inflow func() int64
 	// Sleep ends early if the store closes.
@@ -145,6 +147,9 @@ func (b *Budget) Measure(db *pebble.DB) {
 	committed, cut := b.committed.Load(), b.cut.Load()
 	free, size := b.Usage()
 	spare := free - b.floor() - b.jobBytes.Load() - (cut - committed)
+	if b.options.Coming != nil {
+		spare -= b.options.Coming()
+	}
 	// Pebble's metrics are costly, and are not asked for while even the largest store would have ample space.
 	reserve := cmp.Or(b.options.Reserve, defaultReserve(size, size))
 	growth := spare - reserve - largestCompaction

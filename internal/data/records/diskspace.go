@@ -18,7 +18,7 @@ const spacePoll = 50 * time.Millisecond
 func (d *disk) newSpaceBudget() *diskspace.Budget {
 	return diskspace.New(diskspace.Options{
 		FS: d.options.FS, Dir: d.options.Dir, Reserve: d.options.DiskReserve, OnScarce: d.options.OnScarce, OtherwiseFull: d.options.OtherwiseFull,
-		Inflow: d.pacer.inflow.Load, Check: d.Check, Sleep: func(length time.Duration) { untilClosed(d, time.After(length)) },
+		Coming: d.options.ComingBytes, Inflow: d.pacer.inflow.Load, Check: d.Check, Sleep: func(length time.Duration) { untilClosed(d, time.After(length)) },
 	})
 }
 

@@ -35,6 +35,8 @@ type Options struct {
 	OnScarce func(belowReserve, short bool)
 	// OtherwiseFull, if set, reports off the core that space can't be had whatever is free, as under a quota.
 	OtherwiseFull func() bool
+	// ComingBytes, if set, returns off the core the space that accepted writes will take, before the store has seen them.
+	ComingBytes func() int64
 	// Now is the clock by which a sorted set counts as being written. It defaults to time.Now.
 	Now func() time.Time
 	// Post runs a function on the core. The store calls it only from its own goroutines.

@@ -107,6 +107,9 @@ func (e *Engine) shortage(c *call.Call, p *values.Partition) command.Error {
 	if refusal := e.refusesGrowth(c); refusal != "" && (needsGrowth(c) || e.isRunningOut(c) && storesACopy(c, p)) {
 		return refusal
 	}
+	if fits, _ := e.judgeLongWrite(c); !fits {
+		return errLongWrite
+	}
 	var rewritten rewrite
 	if c.Stops == 0 { // or it has paid its quotas already, and may have used them up
 		if rewritten = e.rewriteOf(c, p); rewritten.tooLarge || rewritten.overQuota {
@@ -123,6 +126,7 @@ func (e *Engine) shortage(c *call.Call, p *values.Partition) command.Error {
 		return errResultTooLarge
 	}
 	rewritten.spend()
+	e.noteLongWrite(c)
 	return ""
 }
 

@@ -33,6 +33,8 @@ type ledger struct {
 	// drawn is what entries have been charged since drawnSince, and drawnBefore what in the drawDelay before.
 	drawn, drawnBefore draws
 	drawnSince         time.Time
+	// longWrites has the bytes of those that have lately been admitted.
+	longWrites tally
 }
 
 // draws are the charges of a period.
@@ -154,6 +156,9 @@ func (e *Engine) AwaitsDiskSpace(id clustermap.PartitionID, c *call.Call) (waits
 	defer survivePanic(id, func() { waits = false })
 	if c.Kind != call.Command || c.Decode() != nil {
 		return false
+	}
+	if fits, fitsAlone := e.judgeLongWrite(c); !fits {
+		return fitsAlone
 	}
 	p := e.store.Partition(id)
 	if need, space := c.DiskNeed, e.diskSpace(c).forCall(c); need > 0 {

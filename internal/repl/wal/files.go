@@ -19,6 +19,8 @@ const (
 	blockSize = 4 << 10
 	// writeSize is the most that one system call writes.
 	writeSize = 256 << 10
+	// leftFree is what the log never takes of a disk. It can wait for space, but the store's flushes and the node's small files can't.
+	leftFree = 4 << 20
 )
 
 // A segment's file is named v1-<number>-<previous>-<salt>.wal, where previous is
@@ -177,10 +179,19 @@ func (d *folder) open(name string) (*file, error) {
 	return f, nil
 }
 
+// hasRoom reports whether the log may take so many more bytes. A disk that tells no size will refuse them itself.
+func (d *folder) hasRoom(bytes int) bool {
+	usage, err := d.fs.GetDiskUsage(d.path)
+	return err != nil || usage.AvailBytes >= uint64(bytes+leftFree)
+}
+
 // reserve makes sure that the first size bytes of a file can be written.
 func (d *folder) reserve(f *file, size int) error {
 	if size <= f.reserved {
 		return nil
+	}
+	if !d.hasRoom(size - f.reserved) {
+		return fmt.Errorf("reserve space for the log: %w", syscall.ENOSPC)
 	}
 	if err := f.writer.Preallocate(0, int64(size)); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return fmt.Errorf("reserve space for the log: %w", err)

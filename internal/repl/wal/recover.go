@@ -56,7 +56,11 @@ func (l *Log) recover(scribe *scribe) (*janitor, error) {
 		if err := l.folder.rename(f, freeName()); err != nil {
 			return nil, err
 		}
-		if err := janitor.recycle(f); err != nil {
+		dispose := janitor.recycle
+		if !l.folder.hasRoom(0) { // the store needs some to open, and only then can keys be deleted
+			dispose = l.folder.remove
+		}
+		if err := dispose(f); err != nil {
 			return nil, err
 		}
 	}
