@@ -107,7 +107,6 @@ The first few were at a load of 200 to 900 on 32 cores.
 - `TestLaggardNeedsOneSnapshotHoweverFastTheLogTurns` plays 3,000 operations a second and allows no error. At loads of 300 to 570 its node shed some with `TRYAGAIN`, in both runs. Every score was exact. In one, a `SET` of 5 MiB in `TestMessagesOfBlocksAndScripts` also took over 4 s.
 - One checked run on five copies had clients with no answer, and ended 750 s late. The checker may be the cause.
 - Popping scripts on keys that blocks across slots lock made 437 calls, against over 6,000 without the blocks.
-- About one seed in 10,000 of `TestSeeds` ends with a partition that stays sealed, as 11787 does at 631afdfd. In the two that were read, a replica was moving between the nodes of one machine, one of those lost its disk, and the controllers restarted. Whole copies answered, and nothing was lost.
 - Seed 35184372090430 of `TestSeedsWithAHome`, one of 3,000 at 6d430e05, leaves two partitions sealed until an operator forces them. The controllers had them in doubt (R15), and a witness then lost its disk. `mayLackWitnesses` does not allow for that.
 - `survives_zone_loss` is briefly false during moves.
 - `import --follow` reported a differing key in one of 37 runs. [T43](bugs/T43.md) may be the cause.

@@ -105,9 +105,15 @@ func (n *Node) wasGivenUp() bool {
 	return last != nil && n.saved.inSameCluster() && n.config.Marks.GaveUp(n.saved.predecessor.Path, last.Disk)
 }
 
+// isStray is false for a sound folder that has moved to other controllers, since that keeps its ID.
+func (n *Node) isStray() bool {
+	last := n.saved.onDisk.NodeNamed(n.config.Name)
+	return last != nil && last.Disk != n.folder.Disk && len(n.saved.dialedBefore) > 0 && !n.saved.inSameCluster() && n.saved.onDisk.Level >= clustermap.Level7
+}
+
 // abandonHistory lets the node start again empty. The map goes last, since it leads to the proof that the rest was given up.
 func (n *Node) abandonHistory() error {
-	n.logger.Error("setting the folder's data aside, since a forced recovery gave up its history")
+	n.logger.Error("setting the folder's data aside, since the cluster has gone on without its history")
 	if err := errors.Join(n.log.Close(), n.engine.Close()); err != nil {
 		return err
 	}

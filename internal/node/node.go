@@ -180,7 +180,7 @@ func (n *Node) register(ctx context.Context, ended clustermap.Incarnation) (*clu
 		Cluster: n.folder.Cluster, Boot: rand.Uint64(), Disk: n.folder.Disk, Durable: n.log.Durable(), Seen: n.log.NotedMap(),
 		Level: clustermap.NewestLevel, Build: c.Server.Version,
 		Name: c.Name, Machine: c.Machine, Zone: c.Zone, ClientAddr: c.ClientAddr, ReadPort: c.readPort(), PeerAddr: c.PeerAddr, Memory: c.Memory,
-		Access: c.access(), Cores: n.cores, Ended: ended, GivenUp: n.wasGivenUp(), Recoveries: n.saved.recoveries, Unmarked: !n.mark.Exact,
+		Access: c.access(), Cores: n.cores, Ended: ended, GivenUp: n.wasGivenUp(), Stray: n.isStray(), Recoveries: n.saved.recoveries, Unmarked: !n.mark.Exact,
 		PeerMarks: n.loadPeerMarks(),
 		Process:   clustermap.Process{Boot: self.Boot, PIDSpace: self.PIDSpace, PID: self.PID, Started: self.Started},
 	}

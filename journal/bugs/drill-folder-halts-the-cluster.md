@@ -1,10 +1,15 @@
-# One node on a drill's folder halts the cluster
+# One node on a drill's folder halted the cluster
 
-Open.
+Found by a tester who checked clients' records (a model).
 
-**How it shows.** All folders are copied, and the copies run as a drill with other controllers and another secret, until their map's version is the higher. The live cluster is stopped, one node's folder is replaced by the drill's, and all is started.
-No partition serves, and `tallow status` says that the controllers have lost history. Emptying that folder does not end it. Two runs of `tallow recover --accept-data-loss` do. They warn that all data may be lost, but in one trial the live write was then read.
+**How it showed.** All folders were copied, and the copies ran as a drill with other controllers and another secret, until their map's version was the higher. The live cluster was stopped, one node's folder was replaced by the drill's, and all was started.
+No partition served, and `tallow status` said that the controllers had lost history.
 
-**Cause.** The node notices that its log has run elsewhere, but still reports the version of its saved map. The controllers take a version that they lack for proof that they were rolled back.
+**Cause.** The node noticed that its log had run elsewhere, but still reported the version of its saved map. The controllers take a version that they lack for proof that they were rolled back.
 
-**Option, not tried.** A folder that has branched could set its map aside, if that came from other controllers. A real move to other controllers must still keep it.
+**Fix.** From level 7, a folder that counts as an old one, and whose map is from other controllers, registers as a stray. The controllers treat it like one that a forced recovery gave up. Once the other nodes have confirmed their map, it sets its data aside and is refilled. If over a quorum of machines come with such folders, it is still the controllers that count as behind.
+A sound folder that moves to other controllers keeps its ID, and is no stray.
+
+**Cost.** None measured. A machine without marks can't tell such a folder from its own, and still halts the controllers.
+
+**Test.** `TestOneFolderOfADrillIsOneBadDisk`.

@@ -8,17 +8,17 @@ import (
 )
 
 var (
-	// ErrGivenUp refuses a folder whose map the controllers lack only because a forced recovery has left it behind.
-	ErrGivenUp = errors.New("a forced recovery gave up the history in its folder")
+	// ErrGivenUp refuses a folder whose map the controllers lack only because a forced recovery has left it behind, or because it has run in a drill.
+	ErrGivenUp = errors.New("the cluster has gone on without the history in its folder")
 	// ErrUndecided refuses such a folder for now: it may be the controllers that are behind.
-	ErrUndecided = errors.New("a forced recovery gave up the history in its folder, and too few other nodes have started to tell which one to go on with")
+	ErrUndecided = errors.New("the history in its folder was given up or is a drill's, and too few other nodes have started to tell which one to go on with")
 )
 
-// dismiss returns nil if r's map, which the controllers lack, counts against them. One that was given up does
+// dismiss returns nil if r's map, which the controllers lack, counts against them. One that was given up or is a stray does
 // only if over a quorum of machines have gone back, as they do when an operator goes back on purpose.
 func (d *Director) dismiss(r control.Registration) error {
 	m := d.state.Map
-	if !r.GivenUp || m.Generation() == 0 {
+	if !r.Stray && (!r.GivenUp || m.Generation() == 0) {
 		return nil
 	}
 	d.givenUp[r.Machine] = true

@@ -37,6 +37,8 @@ type Registration struct {
 	Ended clustermap.Incarnation `cbor:",omitempty"`
 	// GivenUp says that the marks show a recovery to have been forced without this folder.
 	GivenUp bool `cbor:",omitempty"`
+	// Stray says that the folder counts as an old one, and has its map from other controllers, as a drill's does.
+	Stray bool `cbor:",omitempty"`
 	// Unmarked says that the folder had no exact mark, as after a reboot.
 	Unmarked bool `cbor:",omitempty"`
 	// PeerMarks are those that an earlier process on the folder saved while it heard no controller. The leader does not log them.

@@ -20,6 +20,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/proto/replog"
 	"lanternfall.example/tallow/internal/sys/diskqueue"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // eraseCopies leaves a segment as a release without them wrote it.
@@ -358,6 +359,19 @@ func TestLossOfTheWholeRingTakesNothingOlderThanAMoment(t *testing.T) {
 	if got := mustOpen(t, keepingAll(crashed)).readAll(0, 1<<20); len(got) != 2 {
 		t.Fatalf("%d entries of 2 are left", len(got))
 	}
+}
+
+func TestOpenBugDamageToBothCopiesPassesForATear(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	l := mustOpen(t, keepingAll(disk))
+	l.write(0, 1, 2, 10)
+	crashed, ring := disk.CrashClone(vfs.CrashCloneCfg{}), l.tail.ring
+	overwrite(crashed, l.lastSegment(), ring.offsetOf(ring.kept[len(ring.kept)-1].place), make([]byte, leastCopy))
+	var symptom error
+	if again, err := tryOpen(t, keepingAll(crashed)); err == nil && len(again.readAll(0, 1<<20)) < 2 {
+		symptom = errors.New("the log opens without a synced entry")
+	}
+	knownbug.Expect(t, "copies-side-by-side", symptom)
 }
 
 // A recycled file holds old records beyond a row that lags, and one may come within a bit of its checksum by chance.

@@ -133,10 +133,9 @@ func TestFoldersLeftWithFormerControllersAreOld(t *testing.T) {
 	moved.expect(`"new"`, "GET", board)
 }
 
-// The drill's logs are the longer, so their lengths show nothing.
-func TestFoldersOfADrillDoNotPassForTheClusters(t *testing.T) {
-	t.Parallel()
-	live := startRig(t, testcluster.Options{Partitions: 1})
+// runDrill leaves a stopped cluster, with a drill's copy beside each folder. Those have the longer logs, so their lengths show nothing.
+func runDrill(t *testing.T) (live *rig) {
+	live = startRig(t, testcluster.Options{Partitions: 1})
 	drill := &rig{t: t, Cluster: testcluster.New(t, testcluster.Options{Partitions: 1, Env: []string{"TALLOW_CLUSTER_SECRET=only-for-this-drill"}})}
 	live.client = live.newClient()
 	live.awaitStatus("at the newest level", func(s *admin.Status) bool { return s.Level == clustermap.NewestLevel })
@@ -160,9 +159,28 @@ func TestFoldersOfADrillDoNotPassForTheClusters(t *testing.T) {
 		}
 		drill.KillAll()
 	}
-	for _, p := range originals {
-		live.must(errors.Join(os.RemoveAll(p.Dir), os.Rename(p.Dir+".drill", p.Dir)))
+	return live
+}
+
+func (r *rig) takeFoldersOfDrill(processes ...*process) {
+	for _, p := range processes {
+		r.must(errors.Join(os.RemoveAll(p.Dir), os.Rename(p.Dir+".drill", p.Dir)))
 	}
+}
+
+func TestOneFolderOfADrillIsOneBadDisk(t *testing.T) {
+	t.Parallel()
+	live := runDrill(t)
+	live.takeFoldersOfDrill(live.Nodes[0])
+	live.StartAll()
+	live.awaitWhole()
+	live.expect(`"live"`, "GET", board)
+}
+
+func TestFoldersOfADrillDoNotPassForTheClusters(t *testing.T) {
+	t.Parallel()
+	live := runDrill(t)
+	live.takeFoldersOfDrill(slices.Concat(live.Controllers, live.Nodes)...)
 	live.StartAll()
 	for _, node := range live.Nodes {
 		testcluster.Eventually(t, func() error {
