@@ -52,7 +52,7 @@ The first proof does not cover a peer that had heard the holders' marks, and the
 
 **Fix.** From level 6, a node that hears no controller saves its peers' marks each second, and sends them with its next registration.
 
-**What is left.** The peer must register before the holders do, or within a new leader's first second ([now within 5 s of them](unheard-peer.md)). A partition can't wait for it, since one machine may be lost for good (P2).
+**What is left.** The peer must register before the holders do, or within a new leader's first second ([a later one now counts too](unheard-peer.md)). A partition can't wait for it, since one machine may be lost for good (P2).
 A mark that comes after the holders' registrations, but before their partition goes on, could still be used, and is not. That would only move the deadline, by the time of one failover.
 
 **Tests.** The scenario `peer_that_knows_of_a_rollback_of_both_holders_restarts`, and `TestPeerThatHasRestartedExposesARollbackOfBothHolders` on real processes.

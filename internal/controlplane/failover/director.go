@@ -42,6 +42,7 @@ type Director struct {
 	slots      map[clustermap.Slot]*slotWatch
 
 	registrations []control.Registration
+	lateMarks     []NodeMark
 	nodeHas       clustermap.Stamp
 	// givenUp has the machines of the nodes that have come with a map that a forced recovery gave up.
 	givenUp map[string]bool
@@ -103,8 +104,12 @@ func (d *Director) Observe(now time.Time) {
 	d.nodes = append(d.nodes, make([]nodeWatch, len(m.Nodes)-len(d.nodes))...)
 	d.partitions = append(d.partitions, make([]partitionWatch, len(m.Partitions)-len(d.partitions))...)
 	d.sizes = append(d.sizes, make([]size, len(m.Partitions)-len(d.sizes))...)
+	d.settleLateMarks()
 	for i, node := range m.Nodes {
 		if w := &d.nodes[i]; w.incarnation != node.Incarnation {
+			if w.incarnation != 0 { // a mark may have come while the registration was being committed
+				d.hearPeerMark(control.PeerMark{Member: clustermap.Member{Node: node.ID, Incarnation: w.incarnation}, Durable: w.durable})
+			}
 			*w = nodeWatch{incarnation: node.Incarnation, healthySince: now}
 			if !node.Down {
 				w.heard = now
@@ -199,6 +204,9 @@ func (d *Director) HungUp(member clustermap.Member) {
 // tick, but not while its last command has yet to be applied.
 func (d *Director) Next(now time.Time) *Command {
 	d.now = now
+	if command := d.lateMarksCommand(); command != nil {
+		return command
+	}
 	command := Command{Registrations: d.registrations}
 	if d.state.Overtaken == 0 {
 		command.NodeEra, command.NodeHas, command.Level = d.nodeHas.Era, d.nodeHas.Version, d.nextLevel()

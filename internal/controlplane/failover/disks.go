@@ -30,6 +30,8 @@ type Run struct {
 	From, Until clustermap.Version `cbor:",omitempty"`
 	// Holds lists the incarnations all of whose writes are in the folder, oldest first. Those that no longer matter are left out.
 	Holds []clustermap.Incarnation `cbor:",omitempty"`
+	// Found has how long the log was when the folder first started after each earlier one of those. It is kept from Level7 on.
+	Found []FoundLog `cbor:",omitempty"`
 	// Host is in the process's peer address, and Ended says that it was seen to stop. Only the [Director] goes by them.
 	Host  string `cbor:",omitempty"`
 	Ended bool   `cbor:",omitempty"`
@@ -92,6 +94,9 @@ func (e *edit) noteStart(node *clustermap.Node, r control.Registration) {
 		disk.Host, disk.Ended = hostOf(node.PeerAddr), disk.Ended || node.Stopping
 		disk.endRun(e.Map.Version, append(named, node.Incarnation))
 		run.From, run.Holds = e.Map.Version, append(disk.inherit(r, named), e.LastIncarnation)
+		if inherited := run.Holds[:len(run.Holds)-1]; len(inherited) > 0 && e.Map.Level >= clustermap.Level7 {
+			run.Found = disk.Earlier[len(disk.Earlier)-1].foundAt(r.Durable, inherited) // inherit has put that run last
+		}
 		disk.forgetRuns(named)
 	}
 	disk.Run = run
@@ -200,5 +205,7 @@ func (e *edit) recordMark(mark NodeMark) {
 	if e.Map.Current(mark.Member) {
 		disk := &e.Disks[mark.Member.Node-1]
 		disk.Durable, disk.Ended = max(disk.Durable, mark.Durable), mark.Ended
+	} else if e.exposes(mark) {
+		e.disinherit(mark.Member)
 	}
 }

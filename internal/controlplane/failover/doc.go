@@ -63,7 +63,7 @@
 // For R7, the controllers know a folder by its random ID and by the last map that its log noted, which tells which process last
 // wrote to it. Nodes also report their logs' lengths, and those of the peers that they have lost, which they save while no
 // controller is heard. A log that has since shrunk counts as empty. A folder that has lost its mark in a reboot is admitted only
-// once the other nodes have been heard, or after 5 s.
+// once the other nodes have been heard, or after 5 s. A mark that comes later counts for the failovers that have no leader yet.
 //
 // A backup leaves the set once it has been silent, behind or hung for 4 s. A quorum always stays.
 //

@@ -12,9 +12,13 @@ import (
 // A process that this leader never heard may have written much since its last recorded mark. Its peers know how much (R7).
 
 func (d *Director) hearPeerMark(mark control.PeerMark) {
-	if d.state.Map.Current(mark.Member) && !broken.Rule("R7 a peer's word on a log counts for nothing") {
+	switch late := (NodeMark{Member: mark.Member, Durable: mark.Durable}); {
+	case broken.Rule("R7 a peer's word on a log counts for nothing"):
+	case d.state.Map.Current(mark.Member):
 		w := &d.nodes[mark.Member.Node-1]
 		w.durable = max(w.durable, mark.Durable)
+	case d.state.exposes(late) && !slices.Contains(d.lateMarks, late):
+		d.lateMarks = append(d.lateMarks, late)
 	}
 }
 

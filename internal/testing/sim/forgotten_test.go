@@ -71,6 +71,23 @@ var forgottenScenarios = []scenario{
 		s.expectRefusal()
 		s.force()
 	}},
+	{"third_replica_exposes_a_rollback_long_after_both_holders_were_admitted", func(s script) {
+		s.awaitNewestLevel()
+		s.crashControllers()
+		s.pass(time.Second)
+		mendDisk := s.rollBackBothHolders()
+		s.c.node.crash() // it has saved their marks
+		mendDisk()
+		s.startControllers()
+		s.until("both are admitted", func() bool { return s.a.node.host != nil && s.b.node.host != nil })
+		s.pass(time.Second)
+		s.restart(s.a, s.b)
+		s.pass(10 * time.Second)
+		s.startNode(s.c)
+		s.pass(10 * time.Second)
+		s.expectRefusal()
+		s.force()
+	}},
 	{"peer_tells_a_rebuild_of_a_rollback", func(s script) {
 		s.awaitNewestLevel()
 		s.pass(3 * time.Second)
