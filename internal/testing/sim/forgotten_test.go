@@ -126,6 +126,7 @@ var forgottenScenarios = []scenario{
 		s.swapControllerDisks(emptyStore)
 		blank := s.newDisk()
 		blank.id, blank.saved = s.b.folder.id, s.b.folder.saved
+		blank.log.mark = s.b.folder.log.mark // the peers of such a node would have heard of no longer log
 		s.swapDisk(s.b, blank)
 		s.b.marks = nil
 		last := s.write(1)
