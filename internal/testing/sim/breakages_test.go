@@ -56,7 +56,7 @@ var scripted = map[string]string{
 	"R18 one machine may introduce a node":                        "rebuild_knows_nothing_of_a_new_node",
 	"R7 a peer that restarts forgets the marks that it has heard": "rollback_of_both_holders_restarts",
 	"R7 a peer's word on a log counts for nothing":                "only_a_peer_knows",
-	"R7 a new leader admits a node before it has heard the peers": "only_a_peer_knows",
+	"R7 a new leader admits a node before it has heard the peers": "heard_late_after_a_cut",
 	"R7 a rebuild takes a log that has noted no map for empty":    "stopped_at_the_creation",
 	"R18 a removed node must know of a new one":                   "one_machine_after_a_removal",
 	"R15 a set changes while it is in doubt":                      "deposed_primary_alone",

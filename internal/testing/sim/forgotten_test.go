@@ -57,17 +57,23 @@ var forgottenScenarios = []scenario{
 	}},
 	{"peer_that_knows_of_a_rollback_is_heard_late_after_a_cut", func(s script) {
 		s.awaitNewestLevel()
+		mendDiskOfD := s.stallDisk(s.d) // so it becomes a peer, whose answer no failover needs
+		s.move(0, placement.Target{1, 2, 4})
+		s.pass(time.Second)
 		_, controllers := s.border(s.instances)
-		holders, _ := s.border([]*instance{s.a, s.b})
-		peers, _ := s.border([]*instance{s.c, s.d})
-		mendHolders, mendPeers := s.sever(holders, controllers), s.sever(peers, controllers)
+		members, _ := s.border([]*instance{s.a, s.b, s.c})
+		mendMembers, mendPeer := s.sever(members, controllers), s.sever([]endpoint{s.d.endpoint()}, controllers)
 		s.pass(2 * s.plan.policy.DownAfter)
-		mendDisk := s.rollBackBothHolders()
-		mendHolders()
+		mendDiskOfC := s.rollBackBothHolders()
+		s.c.node.crash()
+		s.c.folder.peerMarks = nil
+		mendDiskOfC()
+		s.startNode(s.c)
+		mendMembers()
 		s.pass(3 * time.Second)
-		mendPeers()
+		mendPeer()
 		s.pass(5 * time.Second)
-		mendDisk()
+		mendDiskOfD()
 		s.expectRefusal()
 		s.force()
 	}},
