@@ -42,7 +42,7 @@ func (a *admission) tick() bool {
 	}
 	a.endHeld(func(f *flow, isQueued bool) bool {
 		first := f.requests.Front()
-		if !isQueued && !isOut && a.isInMovingLine(f) {
+		if !isOut && a.isInMovingLine(f) {
 			return false
 		}
 		isQueued = isQueued || first.PopName != nil // a line of pops is a queue too

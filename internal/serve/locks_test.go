@@ -35,7 +35,7 @@ func (*lockingPrimary) Prepare(_ clustermap.PartitionID, c *call.Call, _ func())
 func (p *lockingPrimary) Apply(_ clustermap.PartitionID, e *call.Entry, c *call.Call, _ *call.Reply, _ *call.Slice) (call.Progress, error) {
 	switch {
 	case c.Kind == call.Command && c.PopName != nil:
-		p.records = p.records.WithLock(twophase.NewLock(c.Payload, &c.Call, twophase.StepOfPop(&c.Call), twophase.Terms{Version: uint64(e.Seq)}))
+		p.records = p.records.WithLock(twophase.NewLock(c.Payload, &c.Call, twophase.StepOfPop(&c.Call), twophase.Terms{Version: uint64(e.Seq), Settings: clustermap.Settings{Level: p.r.LoggedLevel()}}))
 	case c.Step == nil:
 	case c.Step.Kind == twophase.Prepare:
 		lock := twophase.NewLock(c.Payload, &c.Call, c.Step, twophase.Terms{Version: uint64(e.Seq), Settings: clustermap.Settings{Level: clustermap.NewestLevel}})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -14,6 +15,9 @@ import (
 //
 // A pop of which the backups have heard is lost if its owner dies, alone or with the primary. So they hear of one
 // only when all under it have been delivered, and a death costs each key one element at most.
+
+// staleAnswer is the age from which an owner is asked again after a slow commit, in which it may have frozen.
+const staleAnswer = 10 * time.Millisecond
 
 // An offer is a request that has its reply, and a lock for it.
 type offer struct {
@@ -26,6 +30,9 @@ type offer struct {
 	isSentOn bool
 	// isAhead says that its owner has been asked before its turn, and isAnnounced that the backups may have heard of it.
 	isAhead, isAnnounced bool
+	// awaitsCommit says that its reply has waited for an earlier verdict to commit since its owner answered at acceptedAt.
+	awaitsCommit bool
+	acceptedAt   time.Duration
 }
 
 // isOwn reports whether this node has the client's socket.
@@ -141,7 +148,13 @@ func (r *partition) advanceOffer(o *offer) (mustAnnounce bool) {
 	case !r.HasAnnounced(o.lock.Version):
 		r.askOwner(o)
 		return true
-	case r.QuorumHasHeard(o.lock.Version):
+	case !r.QuorumHasHeard(o.lock.Version):
+	case r.isBuried(o.lock):
+		o.awaitsCommit = true
+	case o.awaitsCommit && r.host.now-o.acceptedAt > staleAnswer:
+		o.awaitsCommit = false
+		r.askOwner(o)
+	default:
 		pop.isHeld, pop.isInherited, pop.age = false, false, 0
 		r.noteReleased(o)
 		r.inflight.answerOffer(o)
@@ -165,10 +178,19 @@ func (r *partition) turnOf(lock *twophase.Lock) (hasTurn, isNext bool) {
 	return !isNext, isNext
 }
 
+// isBuried reports whether a pop's reply must stay, since the verdict on one under it has yet to be applied. What the
+// backups hear is lost when they restart, but the log is not. So any later primary knows that such a pop was never released.
+func (r *partition) isBuried(lock *twophase.Lock) bool {
+	for range r.host.Machine.Blocks(r.id).DirectlyUnder(lock) {
+		return lock.Settings.Level >= clustermap.Level7
+	}
+	return false
+}
+
 func (r *partition) askOwner(o *offer) {
 	if o.isAsked, o.isAccepted = true, o.PopOwner == nil || o.PopOwner.Ask == nil; !o.isAccepted {
 		o.PopOwner.Ask(func() {
-			o.isAccepted, o.silence = true, 0
+			o.isAccepted, o.silence, o.acceptedAt = true, 0, r.host.now
 			r.Touch()
 		})
 	}

@@ -134,8 +134,9 @@ func TestTakesThatHoldUpNobodyStayOpenUnlessTheyAreMany(t *testing.T) {
 }
 
 // No entry commits once the line is in the log.
-func TestPopsInASlowLineShareOneCommit(t *testing.T) {
+func TestPopsInASlowLineShareOneCommitAtLevel6(t *testing.T) {
 	p := newSuccessor()
+	p.fixture.SetLevels(clustermap.Level6, clustermap.Level6)
 	line := p.stack(t, 40)
 	for i, take := range line[1:] {
 		p.deliver(line[i])

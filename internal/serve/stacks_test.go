@@ -196,3 +196,37 @@ func TestLongLineOfPopsOutlastsEveryTimeoutWhileItMoves(t *testing.T) {
 		t.Errorf("in a line that stands still, the last pop has outcome %d", line[len(line)-1].Outcome)
 	}
 }
+
+// The primary dies with a verdict in its log, and no replica remembers what it had heard.
+func TestRestartOfEveryReplicaCostsAStackOneJobAtMost(t *testing.T) {
+	p := newSuccessor()
+	line := p.stack(t, 20)
+	p.expectEnded(t, p.deliver(line[0]), line[1])
+	p.deliver(line[1])
+	for range 2 {
+		p.r.reviewOffers()
+		p.backup.HearReleases(true)
+	}
+	if len(p.ended) > 0 {
+		t.Fatal("a reply has left before the verdict under it has committed")
+	}
+	p.expectEnded(t, p.r.inflight.writes.Front().Request, line[2])
+	p.succeed(false)
+	p.do("GET wallet", nil)
+	p.expectLocksAfter(t, wantedPatience, 0, 1)
+}
+
+func TestGatewayThatFreezesDuringTheCommitOfItsVerdictGetsNoFurtherReply(t *testing.T) {
+	p, gateway, _ := newGateways()
+	first := gateway.pop("wallet", nil)
+	gateway.pop("wallet", nil)
+	p.expectEnded(t, first)
+	verdict := p.deliver(first)
+	for range 2 {
+		p.r.reviewOffers()
+		p.backup.HearReleases(true)
+	}
+	gateway.isFrozen = true
+	p.r.host.pass(briefWait)
+	p.expectEnded(t, verdict)
+}

@@ -222,7 +222,8 @@ func (r *partition) inheritPops() {
 	r.InheritReleases()
 	for _, lock := range r.host.Machine.Blocks(r.id).Locks() {
 		if lock.IsPop {
-			l.openPop(lock).isInherited = true
+			pop := l.openPop(lock)
+			pop.isInherited, pop.isHeld = true, r.isBuried(lock)
 			r.AnnounceReleases(replica.PopSet{UpTo: lock.Version})
 		}
 	}
