@@ -78,6 +78,8 @@ type heldRequests struct {
 	count                                  int
 	// movedAt is when a held request was last started.
 	movedAt time.Duration
+	// reviewedAt is when a long line of pops was last looked at.
+	reviewedAt time.Duration
 	// awaitingClients counts the requests in flows that await their own clients.
 	awaitingClients int
 }
@@ -245,7 +247,7 @@ func (a *admission) dispatchHeld() {
 	for retryBlocked && q.blocked.Len() > 0 {
 		q.ready.Push(q.blocked.Pop())
 	}
-	if retryBlocked && a.gate != nil || q.locked.Len() > 0 && !r.Serving() {
+	if retryBlocked && a.gate != nil && !a.putsOffReview() || q.locked.Len() > 0 && !r.Serving() {
 		a.reviewLocked()
 	}
 	for previewed := 0; ; previewed-- {

@@ -21,7 +21,7 @@ type lockingPrimary struct {
 
 func newLockingPrimary() *lockingPrimary {
 	p := &lockingPrimary{testPrimary: newTestPrimary()}
-	p.r.host.Machine = p
+	p.r.host.Machine, p.r.host.tuning.Stack = p, twophase.MostStacked // as in a long line
 	p.fixture.SetLevels(clustermap.NewestLevel, clustermap.NewestLevel)
 	return p
 }

@@ -39,15 +39,34 @@ func (a *admission) stackLimit(p *pending) int {
 	if p.PopName == nil || r.LoggedLevel() < clustermap.Level6 {
 		return 0
 	}
+	// Any other request waits for a whole stack, which takes a commit for each pop. A long line needs a high one, since it is seldom reviewed.
+	const waitersPerPlace = 16
+	height := min(r.host.tuning.Stack+a.held.locked.Len()/waitersPerPlace, twophase.MostStacked)
 	cmd := &p.Call.Commands[0]
 	if p.Call.IsBlock || !cmd.IsPoll() || p.followsPush {
-		return twophase.MostStacked
+		return height
 	}
 	elements := 0
-	for i := 0; i < cmd.SourceCount() && elements < twophase.MostStacked; i++ {
+	for i := 0; i < cmd.SourceCount() && elements < height; i++ {
 		elements += r.host.Machine.Stock(r.id, cmd.KeyAt(i)).Elements
 	}
-	return min(elements, twophase.MostStacked)
+	return min(elements, height)
+}
+
+// putsOffReview reports whether a long line of pops has been reviewed so lately that another look would take much of the core's time.
+// A later step does it then, or the next tick.
+func (a *admission) putsOffReview() bool {
+	const shortLine, pausePerWaiter = 256, 5 * time.Microsecond
+	l, now, length := a.replica.lead, a.replica.host.now, a.held.locked.Len()
+	if length <= shortLine || l == nil || len(l.pops) == 0 {
+		return false
+	}
+	if now-a.held.reviewedAt < time.Duration(length)*pausePerWaiter {
+		a.retryHeld = true
+		return true
+	}
+	a.held.reviewedAt = now
+	return false
 }
 
 // leavesSlowLine reports whether a pop has waited for its key, and the log has room for a slow commit's work.
@@ -150,9 +169,17 @@ func (h *Host) canWait(p pending) bool {
 	return (p.Removes || p.MayPop) && !p.Abandoned.Load() && h.now-p.started < longestDoubt
 }
 
-// isInMovingLine reports whether a flow's first request is a pop that waits for others, which are being delivered.
-// One key passes only a pop in each few round trips, so thousands of workers wait for seconds with nothing wrong.
+// isInMovingLine reports whether a flow's first request waits for pops, which are being delivered.
+// One key passes only a pop in each commit, so thousands of workers wait for seconds with nothing wrong.
 func (a *admission) isInMovingLine(f *flow) bool {
-	l, now := a.replica.lead, a.replica.host.now
-	return f.requests.Front().PopName != nil && l != nil && l.deliveredAt != 0 && now-l.deliveredAt < wantedPatience+stillQueue && now-f.movedAt < longestDoubt
+	r, first := a.replica, f.requests.Front()
+	if l, now := r.lead, r.host.now; l == nil || l.deliveredAt == 0 || now-l.deliveredAt >= wantedPatience+stillQueue || now-f.movedAt >= longestDoubt {
+		return false
+	}
+	if first.PopName != nil || !isCommand(first.Call) {
+		return first.PopName != nil
+	}
+	key, _ := first.Call.FirstKey()
+	lock := r.host.Machine.Blocks(r.id).LockOn(key)
+	return lock != nil && lock.IsPop
 }

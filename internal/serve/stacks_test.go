@@ -230,3 +230,27 @@ func TestGatewayThatFreezesDuringTheCommitOfItsVerdictGetsNoFurtherReply(t *test
 	p.r.host.pass(briefWait)
 	p.expectEnded(t, verdict)
 }
+
+func TestPushWaitsForOnlyAFewPopsOfAShortLine(t *testing.T) {
+	p := newSuccessor()
+	p.r.host.tuning.Stack = DefaultTuning().Stack
+	line := p.stack(t, 16)
+	push := p.do("RPUSH wallet job", nil)
+	for _, pop := range line[:p.r.host.tuning.Stack] {
+		p.deliver(pop)
+		p.run(4*stepTime, func() {})
+	}
+	if push.Outcome != call.Done {
+		t.Errorf("the push has outcome %d", push.Outcome)
+	}
+}
+
+func TestExpiredPushWaitsForAStackThatMoves(t *testing.T) {
+	p := newSuccessor()
+	line := p.stack(t, 3)
+	p.do("RPUSH wallet job", nil).Expire()
+	p.expectEnded(t, p.deliver(line[0]), line[1])
+	if p.r.admission.tick(); len(p.ended) > 0 {
+		t.Errorf("it has ended with outcome %d", p.ended[0].Outcome)
+	}
+}

@@ -19,12 +19,15 @@ type Tuning struct {
 	FlushTime time.Duration
 	// Slice is how long a call runs before it pauses. All calls that have run for longer share one Slice in each Flush.
 	Slice time.Duration
+	// Stack is how many provisional pops may hold a key while few wait for it.
+	Stack int
 }
 
 // DefaultTuning returns the values that nodes run with.
 func DefaultTuning() Tuning {
 	return Tuning{
 		Tuning:    replica.DefaultTuning(),
+		Stack:     4,
 		Hold:      4 * time.Second,
 		ShedWait:  overload.UsualWait,
 		FlushTime: 2 * time.Millisecond,
