@@ -32,7 +32,7 @@
 // that stops nothing.
 //
 // A pop that has been sent outlasts its context, by Options.Timeout at most: if it has run, the call returns its element. Only in
-// a longer outage does it end with ErrUnknown. While a node looks up a function, other calls on that connection wait.
+// a longer outage does it end with ErrUnknown. That holds for a block across slots too, and for any script that may write. While a node looks up a function, other calls on that connection wait.
 //
 // # Tracing
 //

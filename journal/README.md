@@ -147,7 +147,9 @@ The sections below list every page by topic. [bugs/](bugs) has a page for each b
 - [waiter-order](waiter-order.md): The primary runs Valkey's loop on a forecast of the log's end, and pauses where it can't forecast.
 - [provisional-pops](provisional-pops.md): A plain pop locks its key until the owner of the socket commits or withdraws it.
 - [released-replies](released-replies.md): A pop whose reply was never released can be withdrawn by anyone.
-- [pops-released-together](pops-released-together.md): A gateway gets a whole stack of replies at once, and passes them on in order.
+- [pops-released-together](pops-released-together.md): A gateway gets a whole stack of replies at once, and passes them on in order. *Undone by the next.*
+- [pops-one-at-a-time](pops-one-at-a-time.md): A key's replies leave one by one, so a death costs one job at most.
+- [trials](trials.md): A script is logged as any write, and taken back if it pops.
 - [pubsub](pubsub.md): A subscription lives at every replica of its slot.
 - [feeds](feeds.md): Changes go through an outbox in each partition, and an expiry is told by the write that removes its key.
 - [message-repeats](message-repeats.md): Messages have IDs, so they can be resent and still arrive once.

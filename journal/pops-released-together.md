@@ -1,5 +1,7 @@
 # Releasing pops together
 
+**Superseded in part.** Stacks stay, but their replies are [released one at a time](pops-one-at-a-time.md) again, and early replies are gone.
+
 **Problem.** Fifty workers on one list got about 550 pops a second, where 0.3.0 gave 15,000. A [provisional pop](provisional-pops.md) had its key for a whole commit, and [stacked pops](released-replies.md) formed only after 100 ms in line and still left one by one.
 To keep long lines from timing out, pops became final after certain waits. Those were most of the manual's exceptions.
 

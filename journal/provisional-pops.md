@@ -1,6 +1,6 @@
 # Provisional pops
 
-**Superseded in part.** [Pops now always stack](pops-released-together.md), and none becomes final with time. The code says *provisional pop* where this page says *take*. The locks and verdicts are as described here.
+**Superseded in part.** [Pops now always stack](pops-released-together.md), and none becomes final with time. The code says *provisional pop* where this page says *take*. The locks and verdicts are as described here. [A script's run](trials.md) now says whether it pops, and the [guarantees](../docs/guarantees.md#pops-without-a-request-id) list the pops that are still final.
 
 **Problem.** A pop was final when its entry committed, before anyone knew whether its reply could be delivered. A client with a request ID can ask again, and a stock client can't.
 So an outage lost the jobs that were on their way ([A42](bugs/A42.md)). After a hang-up a push tried to undo the pop, which failed in a failover ([Q2](bugs/Q2.md)) and was wrong when it worked ([M2](bugs/M2.md)).

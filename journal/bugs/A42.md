@@ -28,9 +28,18 @@ A script's client still gets `UNKNOWN` in an outage, but the script is then with
 
 **Fourth fix.** No pop becomes final for having waited, or with the age of its pipeline: [the line moves fast enough](../pops-released-together.md).
 
-**Still open** (`TestOpenBugFinalTakeLosesItsJobAfterAHangUp`). The takes that [stay final](../provisional-pops.md#what-is-still-final-at-once) lose their jobs after a hang-up or `UNKNOWN`.
-`LMPOP` across slots could pop one key provisionally, and check under that lock that the earlier keys are empty. A lock could also take in the keys that a script was seen to use. Neither was built.
-Nor was a way for other writes to stack on a pop, without which a deep pipeline that mixes them takes a commit for each pop. None of these is proved impossible.
+**Fifth fix.** [A script's run](../trials.md) says whether it pops, so one that adds scores or builds its commands' names is provisional too. A lock takes the undeclared keys that the run has used.
+
+**Sixth fix.** A tester with a record of all requests (a model) closed the sending side of a connection during `MULTI`, `LPOP`, `INCR` and `EXEC` across slots. The gateway gave the block up at once, and answered `UNKNOWN` for one that had committed.
+A block that pops now waits for its pivot's word, for five minutes, and delivers the reply (`TestPopAcrossSlotsDoesNotEndInDoubt`). So its pipeline can outlast rule 1 in an outage.
+
+**Still open** (`TestOpenBugFinalTakeLosesItsJobAfterAHangUp`). The pops that [stay final](../../docs/guarantees.md#pops-without-a-request-id) lose their jobs if their client leaves, and a script among them also after `UNKNOWN`. None of these is proved impossible, and none of the designs was built.
+
+| final pop | design, and what stands in its way |
+| --- | --- |
+| Across slots | Make the Decide the provisional entry. The other slots' sweeps, convoys and backups must then all wait for its verdict |
+| One that publishes | Send the messages at the verdict. But that follows the reply, so the client's next `PUBLISH` could pass them |
+| Behind 16 mixed pops | Without the bound each takes a commit, and a client with one deadline for its whole pipeline drops every reply. If they ran at once and were confirmed in order, two pipelines could each hold a key that the other needs |
 
 **Tests.** `TestEachJobIsReceivedOrRemains`, `TestGatewayAsksForATakeInDoubtWhileItsClientCanWait`, `TestPopInDoubtIsAskedForBeyondTheTimeout`, `TestLongPopOutlastsOutages`, `TestPopThatComesInAnOutageRemovesNothing`, `driver/check_test.go`.
 

@@ -27,7 +27,7 @@ It found one fault. The gateway's silence was summed over both questions, so one
 
 The proofs say nothing of how many jobs are in the window. That is the rate of pops times the window, so it [grew with the rate](../pops-released-together.md#what-it-costs-in-safety).
 
-**Still open** (`TestOpenBugSilentGatewayLosesItsJobIfItsPrimaryDiesAndABackupRestarts`). If the owner and the primary fail, and a backup restarts or is moved, the survivors may not know what the backups had heard, and run the whole stack.
+**Still open** (`TestOpenBugSilentGatewayLosesItsJobIfItsPrimaryDiesAndABackupRestarts`). If the owner and the primary fail, and a backup restarts or is moved, the survivors may not know what the backups had heard, and run the lowest pop of each stack. Below level 7 they run the whole stack: see [the fix](../pops-one-at-a-time.md).
 That is no limit. Backups could sync what they hear, at a second sync in each pop's wait, or keep it where a killed process would find it.
 Neither is built. The first [halves a key's rate](#syncing-what-the-backups-hear). The second does nothing for a power cut, and a stale copy of it would deliver a job twice, which no simulator would catch.
 
@@ -73,7 +73,7 @@ A primary told its backups of its own client's pop, and was cut off before their
 A deposed node that loses its copy keeps the reply, withdraws the pop, and delivers the reply if it is told that this came too late (`serve/strays.go`). Otherwise its client gets `UNKNOWN` as before, and the job is in its list.
 
 The record has the date of the pop's lock. That of its name would not do: a `BLPOP` is named as it begins to wait, which may be longer ago than IDs are kept.
-It is written only when the primary gives the verdict, so a pop that its node confirms costs nothing more. A full disk leaves none, and a client waits for five minutes at most.
+It is written only when the primary gives the verdict, so a pop that its node confirms costs nothing more. Below level 7 a full disk leaves none. A client waits for five minutes at most.
 
 **Tests.** `TestCutOffNodeWhoseCopyIsReplacedAsksWhetherItsPopHasRun` and `TestLateWithdrawalLearnsWhetherANodesPopWasRunWithoutIt`.
 Real processes were tried with a build that dropped the backups' answers on demand. A cut and a move lost the job of a `BLPOP` and of an `LPOP` without the fix, and neither with it, nor did a pause.
@@ -92,8 +92,9 @@ A client is impatient if its pipeline has a plain update, or a pop that has alre
 
 **Cause and fix.** A node that lost its copy asked only about the pops of patient clients, and gave up the others at once, though they had time left. Now one rule ends a held reply, with or without a copy (`isOutOfTime`). The test has two more cases.
 
-**Still open** (`TestOpenBugCutOffNodeLosesTheJobOfAnImpatientClient`). If the cut outlasts that time, the client gets `UNKNOWN`, and the withdrawal can't reach the next primary. That runs the pop once another request has waited a second for its key.
-The node may not deliver the reply, since the backups may never have heard of it. To wait on would save this job, and cost the pipeline's others if the client then timed out. A pop that is sent alone is never impatient.
+**A longer cut** outlasted that time. The client got `UNKNOWN`, the withdrawal could not reach the next primary, and that ran the pop. A tester with a record of all requests (a model) showed it again at release 0.5.0.
+Now a pop of which the backups may have heard never ends in `UNKNOWN` while its client is there, for five minutes, as at a gateway. Nor does a final pop. The cost is that its pipeline outlasts rule 1.
+`TestCutOffNodeKeepsAnImpatientClientWaitingForAPopThatBackupsMayHaveHeardOf` and `TestFinalPopNeverEndsInDoubtWhileItsClientWaits` show it.
 
 ## Second reader
 
@@ -102,7 +103,7 @@ The node may not deliver the reply, since the backups may never have heard of it
 **The second proof fails.** It assumes that the primary tells the backups, in a round trip before the owner's last. The owner could send its last message to the primary and the backups at once, and write when the primary and a quorum have answered.
 A successor then runs only the pops whose owner has sent that message. That is the first proof's window, whether or not the primary dies. It costs the owner a request to each backup, and was not built.
 
-**Both parts are open again.** Only the second has a test.
+**The first part is fixed:** pops are [released one at a time](../pops-one-at-a-time.md). The second is open, and costs one element of a key where it cost 16.
 
 **A frozen gateway's pipelines.** A tester froze a gateway for 5 s while its primary was killed. The next primary ran the pops that had been released. On waking, the gateway found its link dead and its time over, and answered `UNKNOWN` to pipelines whose clients still waited.
 Up to 43 jobs were lost in a freeze, and up to 5 with release 0.4.0. A pop in doubt then got its time anew after a freeze, and eight such freezes lost none. [One rule](pipelined-pops-cut-off.md) has since replaced that detection.

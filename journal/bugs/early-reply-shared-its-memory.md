@@ -1,5 +1,7 @@
 # A gateway answered a blocking pop twice
 
+**This mechanism is gone.** There are no early replies, since [pops are released one at a time](../pops-one-at-a-time.md).
+
 Found by a tester. No release had it.
 
 **How it showed.** With many workers and kills of primaries, a gateway panicked on a call that had already been released.

@@ -18,6 +18,6 @@ That may take one more `Timeout`. `Close` ends the pops that wait, and gives the
 To make them provisional would have kept contexts prompt. But it doubles a pop's cost, and workers in different processes would pass one job in each few round trips.
 
 **What is left.** In an outage that outlasts those waits, the call ends with `ErrUnknown` and an ID, by which any client can fetch the element. Two later runs lost 2 jobs and 1 that way, all at a `Close` during a fault, and none to a context.
-A block that pops across slots still ends with its context.
+Scripts and blocks across slots were [fixed later](cancelled-pop-loses-its-job.md).
 
 **Tests.** `TestPopThatWasSentOutlastsItsContext`, `TestCloseWaitsForThePopsThatAreUnderWay`.

@@ -98,8 +98,8 @@
 // returns, a pop for short, runs in two phases too. Its entry acts as a Prepare. The process that has the client's socket,
 // the pop's owner, stands in for the pivot, and its Finish is the pop's verdict: it confirms the pop or withdraws it.
 //
-//   - P1: The entry finds the call's reply, changes nothing, and locks its keys. One that finds nothing locks nothing, and one that
-//     publishes or uses other keys is final. A gateway's request ID gets its stored reply only when the pop runs (exec/engine/pops.go).
+//   - P1: The entry finds the call's reply, changes nothing, and locks the keys that it has used. One that takes nothing locks
+//     nothing, and one that publishes is final. A gateway's request ID gets its stored reply only when the pop runs (exec/engine/pops.go).
 //   - P2: The owner confirms the pop if its client is still there for the reply, and otherwise withdraws it. The verdict is
 //     repeated until it is answered, and bars a pop that it has overtaken (front/calls/pops.go).
 //   - P3: The primary releases the reply once the owner has answered since the commit, and a quorum of backups has then heard of that pop.
@@ -108,9 +108,12 @@
 //   - P4: Pops that share a key, or follow each other in a pipeline, form a stack. Each has the reply that it gets if all under it run.
 //     If one is withdrawn, those over it are dropped and started again. One that is confirmed confirms those under it (stack.go).
 //   - P5: No reply reaches its client before those under it have. An owner confirms a pop only once it has written the reply, and only
-//     then do the backups hear of the next. So the death of an owner, of a primary or of both costs a key one element at most.
+//     then do the backups hear of the next. That one's reply leaves once the verdict has been applied, so a new primary
+//     withdraws any pop that has a lock under it. Whoever dies, a key thus loses one element at most.
 //   - P6: A node that was deposed with a reply of its own learns from the log whether that pop has run. If it loses its copy first,
 //     the answer to its withdrawal tells, since a slot remembers the pops that it has run without their nodes (serve/strays.go).
+//   - P7: Only its run says whether a script has popped (exec/engine/conduct.go). It is logged on trial, as any write. If it pops, it
+//     is taken back and stops the log, and the primary logs it again as provisional (serve/trials.go).
 //
 // # Convoys
 //

@@ -1,0 +1,44 @@
+# Releasing pops one at a time
+
+**Problem.** Release 0.5.0 [sent a gateway eight replies at once](pops-released-together.md), and told the backups of sixteen. A tester with a record of all requests (a model) killed a gateway, and lost up to 8 jobs of one list where 0.4.0 lost one.
+Any design with *n* replies out can lose *n*, so the promise of one element allows one.
+
+| replies out, pops announced | `LPOP` a second, 50 clients | lost with the gateway | and the primary | and every replica |
+| --- | --- | --- | --- | --- |
+| 8, 16 (0.5.0) | 4,400 to 5,200 | 8 | 16 | 64 |
+| 1, 16 | 2,000 to 2,100 | 1 | 16 | 64 |
+| 1, 1 | 1,300 | 1 | 1 | 64 |
+| **1, 1, each after the last verdict's commit** | see below | 1 | 1 | 1 |
+
+The rates are from rough builds, in three runs on a busy machine.
+
+## The design
+
+- The backups hear of a pop only when those under it have been delivered. Early replies, and the gateway's code that ordered them, are deleted.
+- **An owner confirms a pop after it has written the reply.** It used to do so as the reply reached it. The verdict frees the next pop, so a thread that stalled before its write could have had several unsent replies when its process died.
+- **From level 7, a reply leaves only when the verdict under it has been applied.** A black-box checker killed all nodes at once, and lost 19, 24 and 30 jobs of a key, since what the backups hear is in memory. Now the log itself proves that a pop with a lock under it was never released, so any successor withdraws it. That needs no new record, unlike [syncing what the backups hear](bugs/Q2.md#syncing-what-the-backups-hear). In 31 more faults, mostly kills, no key lost more than one pop at a time.
+- A gateway is asked ahead for the next pop behind its own, and the backups hear of that while the verdict commits. So a pop takes one commit and one round trip. After a commit of over 10 ms the gateway is asked again, since it may have frozen.
+
+## What followed from the lower rate
+
+| effect | cure |
+| --- | --- |
+| Thousands of workers wait longer than any timeout | Waiting for a key whose pops are being delivered is progress, for five minutes |
+| A push waited for a whole stack, now of 64 commits | A stack has 4 places, and one more for each 16 waiters |
+| Each verdict had the whole line sorted, several times | A line of over 256 is reviewed at most once in 5 µs for each waiter |
+
+## Cost
+
+**A busy key passes about a tenth as many plain pops as in 0.5.0, on an overloaded machine.** No quiet one was at hand: these are single runs at loads of 350 to 650 on 32 cores, where every wake-up takes about a millisecond.
+
+| a second, on one list | 0.5.0 | now |
+| --- | --- | --- |
+| `LPOP`, 50 clients through a gateway | 2,175 and 1,694 | 180 to 480 |
+| A script that pops | 1,367 | 220 to 230 |
+| `LPOP`, 4,000 clients | not run | 218, with no error |
+
+The floor is one commit and one round trip for each pop, which was also that of 0.4.0.
+
+**Wrong guess.** One reply and one announcement seemed to give the bound. They gave it only while some backup stayed up.
+
+**Where to go on.** A client that sent a receipt would need none of this, and a request ID is such a receipt. For plain clients, a pop with a count moves many jobs in one turn.
