@@ -57,6 +57,8 @@ const (
 	sinceOpenShares = clustermap.Level6
 	// All open shares of a pivot may hold a key together, whatever their commands.
 	sinceSharesMayBeAlone = clustermap.Level7
+	// The Decide of a block that only reads runs again if it is repeated, and leaves another commit record.
+	sinceReadsCommitOnce = clustermap.Level7
 	// A pivot's write may count as of an instant before its Decide, so a reader in between misses it. See trial.go.
 	sincePivotsWriteOnTime = clustermap.Level6
 	// See stackAtLevel5.

@@ -140,3 +140,26 @@ func TestLoneShareRunsAsTriedIfAnExpiryTakesItPastALimit(t *testing.T) {
 	take.send(take.order(), nil, `done *[+OK "short" :1]`)
 	n.expectSameOnBackup()
 }
+
+// A second commit record would be its own predecessor, and its shares would wait for ever.
+func TestRepeatedDecisionOfAReadingBlockCommitsOnce(t *testing.T) {
+	for level, records := range map[clustermap.Level]int{clustermap.Level6: 2, clustermap.Level7: 1} {
+		n := newSteppingNodeAt(t, level)
+		a := n.attempt("a", "ZSCORE board m; GET wallet")
+		a.step.IsOpen, a.step.Identity = true, twophase.Identity{}
+		a.step.Span = a.prepare("GET wallet", "opened...").Span
+		step := a.step
+		step.Kind, step.Slot, step.Writers = twophase.Decide, step.Pivot, []clustermap.Slot{clustermap.SlotOf("wallet")}
+		var order twophase.Order
+		for range 2 {
+			order = a.send(step, a.block(splitBlock("ZSCORE board m")...), "ordered...").Order
+		}
+		n.onCore(func() {
+			if got := len(n.engine.Blocks(testPartition).Commits()); got != records {
+				t.Errorf("at level %d there are %d commit records", level, got)
+			}
+		})
+		slot := step.Writers[0]
+		a.send(twophase.Step{Kind: twophase.Finish, Slot: slot, Attempt: step.Attempt, Commit: true, IsOpen: true, Turn: order.TurnIn(slot)}, nil, "done *[_]")
+	}
+}

@@ -24,7 +24,12 @@ func (x *execution) decide() (twophase.Outcome, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case mayRun && x.runPivot(requests), x.partition.Blocks().CommitOf(s) != nil,
+	case mayRun && x.runPivot(requests):
+		if requests == nil && s.IsOpen && x.scope.Level() >= sinceReadsCommitOnce { // no request ID keeps a repeat from running
+			err = x.noteAttempt()
+		}
+		return twophase.Committed, err
+	case x.partition.Blocks().CommitOf(s) != nil,
 		broken.Rule("T5 a retry counts as committed with its request ID") && !mayRun && len(x.out.Body) > 0 && !resp.IsError(x.out.Body):
 		return twophase.Committed, nil
 	case x.overGrant, x.lacksAnswers:

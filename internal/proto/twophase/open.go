@@ -84,6 +84,7 @@ func ReadOrder(in *wire.Reader) Order {
 
 // OrderOf returns the order of one of the commit records, which has open shares. In each slot, the predecessor is the pivot's
 // latest record before it. If the true one has been forgotten, that has run, and so have all before it.
+// Below clustermap.Level7 a block that only reads may have two records.
 func (r *Records) OrderOf(commit *Commit) Order {
 	var wanted [clustermap.SlotCount / 64]uint64
 	for _, slot := range commit.Writers {
@@ -91,7 +92,7 @@ func (r *Records) OrderOf(commit *Commit) Order {
 	}
 	order, isBefore := Order{Time: commit.Time}, false
 	for _, other := range slices.Backward(r.Commits()) {
-		if !isBefore || other.Pivot != commit.Pivot || other.Time == 0 {
+		if !isBefore || other.Pivot != commit.Pivot || other.Time == 0 || bytes.Equal(other.Attempt, commit.Attempt) {
 			isBefore = isBefore || other == commit && !broken.Rule("G2 a commit names no predecessors")
 			continue
 		}
