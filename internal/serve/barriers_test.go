@@ -40,3 +40,24 @@ func TestScriptsShareACommitBehindBarriersOnlyWhereTheyHaveFedNobody(t *testing.
 		}
 	}
 }
+
+func TestScriptsThatTakeTurnsWithWaitersDoNotTimeOutWhileTheyMove(t *testing.T) {
+	const count = 40
+	p, _ := parkWaiters(slices.Repeat([]string{"BLPOP q 0"}, count)...)
+	var scripts []*call.Request
+	for range count {
+		scripts = append(scripts, p.pop("EVAL return 1 q", nil))
+	}
+	p.settleSharing()
+	p.settleSharing()
+	last := scripts[count-1]
+	last.Expire()
+	p.backup.SetSilent(false)
+	if p.r.admission.tick(); last.Logged || slices.Contains(p.ended, last) {
+		t.Fatalf("the last script is logged: %t, or has ended with outcome %d", last.Logged, last.Outcome)
+	}
+	p.r.host.pass(wantedPatience + stillQueue)
+	if p.r.admission.tick(); !slices.Contains(p.ended, last) {
+		t.Error("it waits on in a line that stands still")
+	}
+}

@@ -36,13 +36,15 @@ func (a *admission) tick() bool {
 	}
 	queueMoves := !isOut && a.held.movedAt != 0 && h.now-a.held.movedAt < stillQueue
 	if queueMoves {
-		a.endExpiredInRuns(a.held.unqueued, end)
+		a.endExpiredInRuns(func(yield func(*flow) bool) {
+			a.held.unqueued(func(f *flow) bool { return a.takesTurnsWithWaiters(f) || yield(f) })
+		}, end)
 	} else {
 		a.endExpiredInRuns(a.held.all, end)
 	}
 	a.endHeld(func(f *flow, isQueued bool) bool {
 		first := f.requests.Front()
-		if !isOut && a.isInMovingLine(f) {
+		if !isOut && (a.isInMovingLine(f) || a.takesTurnsWithWaiters(f)) {
 			return false
 		}
 		isQueued = isQueued || first.PopName != nil // a line of pops is a queue too

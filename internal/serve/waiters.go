@@ -89,6 +89,8 @@ type keyCluster struct {
 	awaited clustermap.Seq
 	// firstScript is the entry that made it wait, if that and all that it waits for are scripts. Otherwise it is zero.
 	firstScript clustermap.Seq
+	// movedAt is when it last got on after such a wait, or woke a waiter.
+	movedAt time.Duration
 	// quietRuns counts its waits since it last woke anybody.
 	quietRuns int
 	// isJoint says that it has had more than one key.

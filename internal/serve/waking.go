@@ -32,6 +32,21 @@ func (a *admission) yieldsToWaiters(p *pending) bool {
 	return true
 }
 
+// takesTurnsWithWaiters reports whether a flow's first request is for a key whose waiters keep being served.
+// Such a key takes one script in each few commits, so thousands wait for seconds with nothing wrong.
+func (a *admission) takesTurnsWithWaiters(f *flow) bool {
+	c, now := f.requests.Front().Call, a.replica.host.now
+	if a.waiters == nil || !isCommand(c) || c.Step != nil || now-f.movedAt >= longestDoubt {
+		return false
+	}
+	for _, l := range a.waiters.awaitedLines(&c.Call) {
+		if at := l.keyCluster().movedAt; at != 0 && now-at < wantedPatience+stillQueue {
+			return true
+		}
+	}
+	return false
+}
+
 func (a *admission) waitersComeBefore(p *pending) bool {
 	ws := a.waiters
 	if w := waiterOf(p.Request); w != nil {
@@ -179,7 +194,7 @@ func (a *admission) settle(k *keyCluster) {
 		return
 	}
 	if k.awaited != 0 {
-		k.awaited, k.quietRuns = 0, k.quietRuns+1
+		k.awaited, k.quietRuns, k.movedAt = 0, k.quietRuns+1, a.replica.host.now
 		slices.SortStableFunc(k.ready, func(l, m *line) int { return cmp.Compare(l.changedAt, m.changedAt) })
 	}
 	for !k.isSettled() {
@@ -270,7 +285,8 @@ func (a *admission) wakeIfFed(w *waiter) (isDecided bool) {
 
 // wake gives a waiter the next turn.
 func (a *admission) wake(w *waiter, from *line) {
-	w.from, w.turn, w.lines[0].keyCluster().quietRuns = from, a.replica.host.NextTicket(), 0
+	k := from.keyCluster()
+	w.from, w.turn, k.quietRuns, k.movedAt = from, a.replica.host.NextTicket(), 0, a.replica.host.now
 	a.waiters.move(w, woken)
 	for _, l := range w.lines {
 		a.waiters.markUnchecked(l)
