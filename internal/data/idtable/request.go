@@ -15,7 +15,7 @@ type Request struct {
 	Keep        int64 // the seconds for which a kept ID is remembered, and zero for a dated one
 	Digest      Digest
 	Fingerprint uint64 // of the command, to tell a retry from a reuse
-	// Former, unless it is zero, is another fingerprint that the request has in a record without an owner. It is not stored.
+	// Former, unless it is zero, is the request's fingerprint to release 0.5, whose gateways also serve at level 7. It is not stored.
 	Former uint64
 	Owner  requestid.Owner
 	Slot   uint16 // the key's, so that a restore can find the record's new partition
@@ -39,10 +39,7 @@ func (r *Request) Set(id *requestid.ID, digest *Digest, slot uint16) {
 
 // repeats reports whether a request is a retry of the one that has a record under its digest, and may get its reply.
 func (r *Request) repeats(fingerprint uint64, owner requestid.Owner) bool {
-	if fingerprint == r.Fingerprint {
-		return owner.Answers(r.Owner)
-	}
-	return owner == requestid.Unowned && r.Former != 0 && fingerprint == r.Former
+	return (fingerprint == r.Fingerprint || r.Former != 0 && fingerprint == r.Former) && owner.Answers(r.Owner)
 }
 
 // DigestOf names an ID within the scope of a key.

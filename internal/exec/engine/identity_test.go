@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 const day = 24 * time.Hour
@@ -44,6 +46,37 @@ func TestUndeclaredKeysAreNoPartOfARequest(t *testing.T) {
 	}
 	n.expect("ONCE keep-600-new INCR {t}b; EVAL return(1) AT {t}4; INCR {t}a", "-IDREUSED")
 	n.expect(block("stranded", "AT:0 {t}a"), "-CROSSSLOT")
+}
+
+// Gateways and Go clients are upgraded after the nodes, so those of release 0.5 send steps at level 7.
+// Theirs have neither the hashes of the commands as they were sent, nor an owner.
+func (n *node) decideAsRelease05(id, whole string) {
+	a := n.attempt(id, whole)
+	a.step.AsSent, a.step.Owner = twophase.Hashes{}, requestid.Unowned
+	a.decide("INCR wallet", "committed *[:1 :7]")
+}
+
+func TestARetryFindsTheReplyThatAnOlderCoordinatorStored(t *testing.T) {
+	n := newSteppingNode(t)
+	const whole = "INCR wallet; EVAL return(7) AT rate"
+	n.decideAsRelease05("order", whole)
+	n.attempt("order", whole).decide("INCR wallet", "aborted *[:1 :7]")
+	guest := n.attempt("order", whole)
+	guest.step.Owner = requestid.Anybody.Of("guest")
+	guest.decide("INCR wallet", "aborted -IDREUSED...")
+}
+
+func TestOpenBugAnOlderGatewayNamesNoOwnerOfAScript(t *testing.T) {
+	n := newSteppingNode(t)
+	const whole = "INCR wallet; EVAL return(7) 1 rate"
+	n.decideAsRelease05("order", whole)
+	retry := n.attempt("order", whole)
+	retry.step.Kind, retry.step.Slot, retry.step.Owner = twophase.GiveUp, retry.step.Pivot, requestid.Anybody.Of("game")
+	var symptom error
+	if refusal := resp.ErrorMessage(retry.send(retry.step, nil, "aborted ...").Reply); refusal != "" {
+		symptom = errors.New("the retry got " + refusal)
+	}
+	knownbug.Expect(t, "retry-across-releases", symptom)
 }
 
 func TestAnUndeclaredKeyScopesOnlyIDsThatHaveRun(t *testing.T) {
