@@ -86,8 +86,8 @@ Those are what studios still lack. Operators also want copies and audits that re
 | Controllers that are rolled back with their memory repeat a version before they notice | Name each map by a hash of the changes that led to it: [L7](bugs/L7-controllers.md#versions-that-are-issued-unawares) |
 | A block's unsent message dies with its primary, just as the successor restarts | Log how far messages have been published: [M21](bugs/M21.md) |
 | A new node revives no partition, where two machines failed one after the other | [L8](bugs/L8.md) |
-| Three failures can lose a stack of 64 pops | Keep what the backups have heard through a restart: [Q2](bugs/Q2.md) |
-| Pops across slots, some scripts, and deep mixed pipelines are final at once | [A42](bugs/A42.md) |
+| Three failures can lose a pop whose reply never left | Keep what the backups have heard through a restart: [Q2](bugs/Q2.md) |
+| Pops across slots, those that publish, and deep mixed pipelines are final at once | [A42](bugs/A42.md) |
 | Another program takes a copy's space | Preallocate its files: [D54](bugs/D54.md) |
 
 ## Tests that still avoid the default settings

@@ -38,6 +38,8 @@ The rates are from rough builds, in three runs on a busy machine.
 | `LPOP`, 4,000 clients | not run | 218, with no error |
 
 The floor is one commit and one round trip for each pop, which was also that of 0.4.0.
+But 0.4.0 made the pops of a slow line final, and 0.5.0 released a stack in one commit. So a slow disk now costs most: at a load of 870, where a commit seems to have taken 200 ms, a key passed 5 pops a second, and 64 without the wait for the verdict's commit.
+Each withdrawal takes a commit too. There, 1,400 workers a second that sent `BLPOP` and left at once starved the others, with or without that wait, and some of those got `TRYAGAIN`.
 
 **Wrong guess.** One reply and one announcement seemed to give the bound. They gave it only while some backup stayed up.
 

@@ -1,5 +1,7 @@
 # M24: many blocks across slots were refused beside a busy queue
 
+**Partly undone.** From level 7 the pops of a stack still share the commit of their entries, but each [waits for that of the last verdict](../pops-one-at-a-time.md#cost).
+
 Found by a tester of [M18](M18.md).
 
 **How it showed.** 40 workers ran `BLPOP` on one list, while 30 clients each repeated a block with an `RPUSH` or `LREM` on it and an `INCR` in another slot. With no fault, 2 to 8% of the blocks got `TRYAGAIN` or `CLUSTERDOWN`.
@@ -23,4 +25,4 @@ On the shared disk, both builds had refusals in one load of three, while commits
 **Second fix.** A key still passed one pop in each commit. With commits of about 200 ms, 40 workers got `CLUSTERDOWN`. Pops that have waited 100 ms now [share a commit](../released-replies.md), up to 64 of them, and that page has the figures.
 At first 150 workers still waited for up to 5 s. The verdicts on one stack filled the log's window, which split the next. Takes that have waited now pass it.
 
-**Tests.** `TestPopsInASlowLineShareOneCommit`, `TestStackedTakesRemoveWhatEachReplied`, `TestDecisionWaitsForOnlyOneStack`, `TestPopsJoinAStackOnlyUntilSomebodyWaitsForIt`.
+**Tests.** `TestPopsInASlowLineShareOneCommitAtLevel6`, `TestStackedTakesRemoveWhatEachReplied`, `TestDecisionWaitsForOnlyOneStack`, `TestPopsJoinAStackOnlyUntilSomebodyWaitsForIt`.

@@ -83,6 +83,8 @@ const (
 	sinceOnlyStoredRepliesCount = clustermap.Level7
 	// A kept ID remembers that a function was not found, and in a block that a script was not.
 	sinceReceiptsAwaitScripts = clustermap.Level7
+	// A node's pop that has run without its verdict leaves no record on a full disk.
+	sinceSweptPopsNeedNoSpace = clustermap.Level7
 	// See isRevocableAtLevel6. No script is put on trial.
 	sinceRunsTellPops = clustermap.Level7
 )

@@ -213,7 +213,7 @@ func (x *execution) sweptPop(lockedAt int64) *idtable.Request {
 }
 
 func (x *execution) noteSweptPop(lock *twophase.Lock) error {
-	if x.tx.Settings().Level < sinceSweptPopsAreNoted || x.grant().Growth == 0 {
+	if level := x.tx.Settings().Level; level < sinceSweptPopsAreNoted || level < sinceSweptPopsNeedNoSpace && x.grant().Growth == 0 {
 		return nil
 	}
 	x.tx.PrepareEnd(0)

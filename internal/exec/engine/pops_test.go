@@ -93,9 +93,9 @@ func TestTakeThatFindsNothingOrIsOvertakenByItsVerdictLocksNothing(t *testing.T)
 // The worker has waited for longer than request IDs are kept, and its pop was named as it began.
 func TestLateWithdrawalLearnsWhetherANodesPopWasRunWithoutIt(t *testing.T) {
 	for _, c := range []struct {
-		isSwept, runs bool
-		answer, left  string
-	}{{true, true, "ended", ":0"}, {true, false, "done", ":1"}, {false, false, "done", ":1"}} {
+		isSwept, runs, isFull bool
+		answer, left          string
+	}{{true, true, false, "ended", ":0"}, {true, true, true, "ended", ":0"}, {true, false, false, "done", ":1"}, {false, false, false, "done", ":1"}} {
 		n := newSteppingNode(t)
 		name := attemptNames.Append(nil, requestid.Dating{Time: n.now})
 		n.wait(24 * time.Hour)
@@ -105,7 +105,10 @@ func TestLateWithdrawalLearnsWhetherANodesPopWasRunWithoutIt(t *testing.T) {
 		n.onCore(func() { inquiry = twophase.InquiryOfPop(n.engine.Blocks(testPartition).Locks()[0]) })
 		if sweep := twophase.FinishOfPop(name, inquiry.Slot, c.runs); c.isSwept {
 			sweep.Swept = true
-			n.finish(n.submit(sweep.AppendPayload(nil, nil), true))
+			if c.isFull {
+				n.apply(n.nextEntry(call.GrantPayload(clustermap.DiskGrant{Spare: 1 << 20})), nil)
+			}
+			n.apply(n.nextEntry(sweep.AppendPayload(nil, nil)), new(call.Reply))
 		}
 		n.wait(time.Minute)
 		n.reopen()
