@@ -22,7 +22,20 @@ A lone share does not wait in place while it holds others, and takes contended s
 
 ## Cost
 
-Matches whose shares are alone take turns on a key.
+Three nodes and a gateway ran on a very busy machine, with 24 clients that each sent one request at a time, and 32 workers without request IDs where the row has any. The two builds ran alternately, four times each for 2 s. A fifth run of the new one met a stall of the whole machine, and served under 100 a second in every row. The last three rows show the cost of [exact waiters](bugs/script-or-zadd-passes-a-waiter.md).
+
+| a second | 0.5.0 | now |
+| --- | --- | --- |
+| Matches with `INCR`, `LPUSH` and `LTRIM` of one player | 698, 1,073, 1,115, 1,059 | 564, 1,124, 689, 1,181 |
+| Matches with `GET` and `SET` of different players | 1,178, 985, 1,240, 887 | 1,107, 1,307, 878, 795 |
+| The same, all of one player | 938, 781, 1,209, 1,041 | **257, 308, 161, 203** |
+| Matches that push to a list with idle workers | 350, 509, 758, 561 | 121, 358, 358, 282 |
+| The same with an `LTRIM`, which 0.5.0 answers wrongly | 537, 257, 537, 663 | **68, 62, 120, 76** |
+| Scripts that feed nobody, beside idle workers | 3,547, 1,321, 3,307, 4,458 | 2,801, 2,286, 3,052, 2,120 |
+| Scripts that push to their list | 938, 597, 1,151, 1,238 | **200, 248, 294, 207** |
+| `ZADD`s for `BZPOPMIN` | 1,604, 810, 1,515, 1,871 | **293, 283, 402, 225** |
+
+A lone share has its key for three commits, and a waiter between two of them for two more. The rows with workers also bear the cost of this release's stricter delivery of pops, which was not measured apart.
 
 ## Still open
 
