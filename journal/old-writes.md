@@ -18,6 +18,8 @@ A socket that has had room for a round trip, a reply that has drawn no reset in 
 | Send a byte to draw a reset | The protocol has no such byte, and a reply's first is not known yet |
 | **Read ahead after a stall of 250 ms, or 50 ms behind a pop, and refuse only without memory** (chosen) | A pipeline that moves needs neither, since its replies are the sign |
 
+The first version also gave up after looking for 0.9 s. On a starved machine that refused a client which was still sending an ordinary pipeline. Now only a lack of memory ends a look, and twenty looks that find the socket empty count as a sign.
+
 ## Who asks
 
 The primary does, as it logs (`call.Lease`). A write within its 0.9 s needs nothing more, so the usual path only reads a clock, and one with a request ID at a node not even that.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/front/pipeline"
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -22,6 +21,9 @@ const (
 	roundTrip = 100 * time.Millisecond
 	// lookAgain is the pause between two looks.
 	lookAgain = 25 * time.Millisecond
+	// enoughDryLooks stand for a socket with room, if its client never stops sending. They are counted, and not
+	// timed, so that a slow machine takes longer to find out, and never gives up on a client for that.
+	enoughDryLooks = 20
 	// longStall is how long a pipeline with plain writes stands still before it is read ahead. One with a pop or wait has readAheadAfter.
 	longStall = 250 * time.Millisecond
 )
@@ -35,8 +37,16 @@ type signs struct {
 	readBytes int
 	// repliedAt is that of some output, and provenAt that of earlier output which has drawn no reset.
 	repliedAt, provenAt time.Duration
-	// lookingSince is when the first of the looks was made that have found nothing out, and lookedAt the last.
-	lookingSince, lookedAt time.Duration
+	// lookedAt is that of the latest look, if that has found nothing out. dryLooks counts those since the last sign
+	// that have found the socket empty, of which the latest was at dryAt.
+	lookedAt, dryAt time.Duration
+	dryLooks        int
+}
+
+func (s *signs) noteLook(now time.Duration, unread int) {
+	if s.lookedAt = now; unread == 0 && now-s.dryAt >= lookAgain {
+		s.dryAt, s.dryLooks = now, s.dryLooks+1
+	}
 }
 
 func (s *signs) noteRead(now time.Duration, bytes int) {
@@ -78,16 +88,20 @@ func (c *Conn) look() (isSure bool) {
 	if c.HasLeft() {
 		return true
 	}
-	if c.pipe.NoteSeen(now, c.seenAt(c.socket.UnreadBytes())); c.pipe.IsSeen(now) {
-		s.lookingSince = 0
+	unread := c.socket.UnreadBytes()
+	seenAt := c.seenAt(unread)
+	if s.noteLook(now, unread); s.dryLooks >= enoughDryLooks {
+		seenAt = now
+	}
+	if c.pipe.NoteSeen(now, seenAt); c.pipe.IsSeen(now) {
+		s.lookedAt, s.dryLooks = 0, 0
 		return true
 	}
-	if s.lookingSince == 0 || now-s.lookedAt >= call.LateWrite {
-		s.lookingSince = now
-	}
-	s.lookedAt = now
-	if c.hasMemoryAhead() && now-s.lookingSince < call.LateWrite {
+	if c.hasMemoryAhead() {
 		c.Touch()
+		return false
+	}
+	if now-s.repliedAt < roundTrip { // that reply is about to be a sign
 		return false
 	}
 	c.pipe.LoseSight(now)
@@ -135,7 +149,7 @@ func (c *Conn) readsForHangUp() bool {
 	switch {
 	case c.Tagged() || c.HasLeft():
 		return false
-	case s.lookingSince != 0 && now-s.lookedAt < longStall && c.hasMemoryAhead():
+	case s.lookedAt != 0 && now-s.lookedAt < longStall && c.hasMemoryAhead():
 		return true
 	case head == nil || c.pipe.UnderWay() == 0 || !c.pipe.HasPlainWrite() && !c.HasWaits():
 		return false

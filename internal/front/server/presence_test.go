@@ -99,3 +99,25 @@ func TestOldWriteOfAGatewayStartsOnlyUnderItsLease(t *testing.T) {
 		}
 	}
 }
+
+// The write waits behind a WATCH until it is old, and its client goes on sending, so that the socket never seems to have had room.
+func TestOldWriteOfAClientThatNeverStopsSendingRuns(t *testing.T) {
+	t.Parallel()
+	f := start(t, variants[0], conn.Config{PlainWriteTimeout: time.Hour}, newFakeBackend())
+	f.backend.lead("a", true)
+	f.backend.lead("b", true)
+	c, releaseA := f.dial(), f.backend.hold("a")
+	c.send("STRLEN a", "SET b 1") // no reply leaves, since the read stays unanswered
+	f.eventually("the write has run", func() bool { return f.Stats().Writes.Count == 1 })
+	releaseB := f.backend.hold("b")
+	c.send("WATCH b", "SET b 2")
+	ping, sent := "PING "+strings.Repeat("x", 20<<10), 0
+	for began := time.Now(); f.Stats().Writes.Count < 2 && sent < 2000; sent++ {
+		c.send(ping)
+		if time.Sleep(10 * time.Millisecond); time.Since(began) > call.LateWrite {
+			releaseB()
+		}
+	}
+	releaseA()
+	c.expect(`"`, "+OK", "+OK", "+OK")
+}
