@@ -29,14 +29,16 @@ The rates are from rough builds, in three runs on a busy machine.
 
 ## Cost
 
-**A busy key passes about a tenth as many plain pops as in 0.5.0, on an overloaded machine.** No quiet one was at hand: these are single runs at loads of 350 to 650 on 32 cores, where every wake-up takes about a millisecond.
+**A busy key passes a fifth to a half as many plain pops as in 0.5.0.** No quiet machine was at hand. These runs were at loads of 90 to 190 on 32 cores, and the builds alternated for the first two through a gateway.
 
 | a second, on one list | 0.5.0 | now |
 | --- | --- | --- |
-| `LPOP`, 50 clients through a gateway | 2,175 and 1,694 | 180 to 480 |
-| A script that pops | 1,367 | 220 to 230 |
-| `LPOP`, 4,000 clients | not run | 218, with no error |
+| `LPOP`, 50 clients through a gateway | 1,154 and 2,317 | 1,017, 362 and 455 |
+| The same at the node | 1,983 and 2,569 | 797 and 659 |
+| A script that pops | 729 and 1,425 | 828, 393 and 512 |
+| `LPOP`, 4,000 clients at the node | not run | 892, with no error |
 
+At loads over 350 it was a tenth: 180 to 480 through a gateway, against about 2,000.
 The floor is one commit and one round trip for each pop, which was also that of 0.4.0.
 But 0.4.0 made the pops of a slow line final, and 0.5.0 released a stack in one commit. So a slow disk now costs most: at a load of 870, where a commit seems to have taken 200 ms, a key passed 5 pops a second, and 64 without the wait for the verdict's commit.
 Each withdrawal takes a commit too. There, 1,400 workers a second that sent `BLPOP` and left at once starved the others, with or without that wait, and some of those got `TRYAGAIN`.

@@ -33,4 +33,5 @@ From level 7 a pop's lock takes the keys that its run has used, and stores their
 ## Cost
 
 A script's first pop takes one more commit, and holds up its partition for that. A script that pops and also adds scores, or uses undeclared keys, now has the rate of [a pop](pops-one-at-a-time.md#cost). BullMQ's scripts are such when they take a job with a priority or a delay, or remove an old one.
-In single runs on an overloaded machine, a BullMQ queue with all three completed 129 jobs a second, against 381 with 0.5.0.
+In alternate runs on a busy machine, a BullMQ queue with all three completed 118 and 110 jobs a second, against 222 and 504 with 0.5.0.
+A script that adds a score and returns a page lost nothing: 22,400 and 8,500 a second, against 3,600 and 6,300, which mostly shows the noise.

@@ -30,7 +30,7 @@ type offer struct {
 	isSentOn bool
 	// isAhead says that its owner has been asked before its turn, and isAnnounced that the backups may have heard of it.
 	isAhead, isAnnounced bool
-	// awaitsCommit says that its reply has waited for an earlier verdict to commit since its owner answered at acceptedAt.
+	// awaitsCommit says that its reply has waited for an earlier verdict to commit since its gateway answered at acceptedAt.
 	awaitsCommit bool
 	acceptedAt   time.Duration
 }
@@ -150,7 +150,7 @@ func (r *partition) advanceOffer(o *offer) (mustAnnounce bool) {
 		return true
 	case !r.QuorumHasHeard(o.lock.Version):
 	case r.isBuried(o.lock):
-		o.awaitsCommit = true
+		o.awaitsCommit = o.PopOwner != nil && o.PopOwner.Ask != nil
 	case o.awaitsCommit && r.host.now-o.acceptedAt > staleAnswer:
 		o.awaitsCommit = false
 		r.askOwner(o)

@@ -254,3 +254,18 @@ func TestExpiredPushWaitsForAStackThatMoves(t *testing.T) {
 		t.Errorf("it has ended with outcome %d", p.ended[0].Outcome)
 	}
 }
+
+// Nothing else may give the partition another step.
+func TestNodesOwnPopIsReleasedInTheStepThatAppliesTheVerdictUnderIt(t *testing.T) {
+	p := newSuccessor()
+	line := p.stack(t, 2)
+	verdict := p.deliver(line[0])
+	for range 2 {
+		p.r.reviewOffers()
+		p.backup.HearReleases(true)
+	}
+	p.r.host.pass(briefWait)
+	if p.run(stepTime, func() {}); !slices.Equal(p.ended, []*call.Request{verdict, line[1]}) {
+		t.Errorf("%d requests have ended", len(p.ended))
+	}
+}
