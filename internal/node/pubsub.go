@@ -56,7 +56,7 @@ type publication struct {
 func newMessenger(n *Node, first *clustermap.Map) *messenger {
 	m := &messenger{node: n, hasWork: make(chan struct{}, 1), hasMap: make(chan struct{}, 1)}
 	m.relay = pubsub.NewRelay(n.life, m)
-	m.hub = pubsub.NewHub(n.self.Node, n.Map, m.relay, n.budget.clients/2)
+	m.hub = pubsub.NewHub(n.self.Node, n.shownMap, m.relay, n.budget.clients/2)
 	for _, p := range first.Partitions {
 		if _, isReplica := p.Replica(n.self.Node); isReplica {
 			m.relay.NoteSkip(p.ID)

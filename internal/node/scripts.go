@@ -67,8 +67,8 @@ func (l *librarian) do(ctx context.Context, args ...[]byte) (resp.Value, error) 
 	if err != nil {
 		return resp.Value{}, err
 	}
-	if m := l.node.Map(); m != nil && clustermap.IsForAnotherCluster(m.Standby.Role.Refusal()) {
-		return resp.Value{}, command.Error(m.Standby.Role.Refusal())
+	if refusal := l.node.shownMap().Standby.Role.Refusal(); clustermap.IsForAnotherCluster(refusal) {
+		return resp.Value{}, command.Error(refusal)
 	}
 	frame := parsed.AppendPayload([]byte{scriptsCommand})
 	for {

@@ -20,10 +20,14 @@ import (
 var noMap = new(clustermap.Map)
 
 func (s *Server) currentMap() *clustermap.Map {
-	if layout := s.backend.Map(); layout != nil {
+	switch layout := s.backend.Map(); {
+	case layout == nil:
+		return noMap
+	case s.fence.Load() > layout.Standby.Term:
+		return s.underFence(layout)
+	default:
 		return layout
 	}
-	return noMap
 }
 
 // partitionCount is zero until the cluster is initialised, and never changes afterwards.

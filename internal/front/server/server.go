@@ -64,6 +64,9 @@ type Server struct {
 	news    news
 	walks   walks
 	tenure  *tenure
+	// fence is the highest term that Fence has been given.
+	fence  atomic.Uint64
+	fenced atomic.Pointer[fencedMap]
 	// hot is nil while no slot is.
 	hot       atomic.Pointer[hotPartitions]
 	reach     guardedReach

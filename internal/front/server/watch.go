@@ -35,8 +35,8 @@ type news struct {
 func (s *Server) NoteMap(previous, next *clustermap.Map) {
 	s.updateTenure()
 	s.followHotSlots()
-	if previous != nil && previous.Standby.Began != next.Standby.Began && s.scripts != nil {
-		s.scripts.Outdate() // only the cluster that serves hears of a flush
+	if previous != nil && previous.Standby.Began != next.Standby.Began {
+		s.noteRole()
 	}
 	if previous == nil || len(previous.Partitions) == 0 || !s.news.follow(previous, next) {
 		return

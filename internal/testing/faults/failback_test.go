@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -8,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/controlplane/failover"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/tools/admin"
 )
@@ -48,6 +51,11 @@ func TestAPromotionWhileTheSourcesControllersAreDown(t *testing.T) {
 	each(west.Controllers, (*process).Kill)
 	east.expect(":1", "ACL", "DELUSER", "leaver")
 	east.expect("+OK", "SET", "gold", "1")
+	front := append(slices.Clone(east.Nodes), east.AddGateway())
+	news, err := east.client.Subscribe(t.Context(), client.Channel("news"))
+	if err != nil {
+		t.Fatal(err)
+	}
 	each(east.Controllers, (*process).Kill)
 	each(west.Controllers, (*process).Start)
 	west.awaitInstant()
@@ -57,10 +65,28 @@ func TestAPromotionWhileTheSourcesControllersAreDown(t *testing.T) {
 
 	// The old source's nodes stop without their controllers, and serve again once those have heard and been told to go on.
 	each(east.Nodes, func(node *process) { east.awaitRefusal(node, "CLUSTERDOWN", "GET", "gold") })
+	east.expectRefusal("has been replaced")
+	east.expectProbes(front, "slave", "fail")
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+	defer cancel()
+	if _, err := news.Receive(ctx); err == nil || ctx.Err() != nil {
+		t.Errorf("a subscriber at the old source is left waiting: %v", err)
+	}
 	each(east.Controllers, (*process).Start)
 	west.awaitMap(func(m *clustermap.Map) bool { return len(m.Standby.Untold) == 0 })
 	east.MustRun("standby", "forget")
 	east.expect(":2", "INCR", "gold")
+	east.expectProbes(front, "master", "ok")
+}
+
+// expectProbes waits until the nodes and gateways give a balancer's checks those answers.
+func (r *region) expectProbes(front []*process, role, state string) {
+	r.t.Helper()
+	for _, at := range front {
+		r.awaitReply(at, role, "ROLE")
+		r.awaitReply(at, "role:"+role, "INFO", "replication")
+	}
+	r.awaitReply(r.Nodes[0], "cluster_state:"+state, "CLUSTER", "INFO")
 }
 
 func each(processes []*process, do func(*process)) {
@@ -132,6 +158,35 @@ func TestAReplacedSourceGivesItsArchiveNoInstant(t *testing.T) {
 	west.awaitWhole()
 }
 
+func TestOpenBugAnArchiveOffersInstantsThatWereGivenUp(t *testing.T) {
+	east, west := startRegions(t, 3, 3)
+	west.follow(east)
+	east.KillAll()
+	west.MustRun("standby", "promote", "--accept-data-loss")
+	west.KillAll()
+
+	east.StartAll()
+	east.awaitWhole()
+	east.expect("+OK", "SET", "lost", "1")
+	folder, archiver := filepath.Join(t.TempDir(), "east"), east.NewProcess("archiver")
+	archiver.Args = []string{"archive", folder, "--controllers", east.ControllerList()}
+	archiver.Launch()
+	east.awaitLog(archiver, "ready")
+	west.StartAll()
+	east.awaitLog(archiver, "another cluster takes the writes")
+	archiver.Kill()
+
+	var symptom error
+	switch output, err := east.Run("restore", folder, "--check"); {
+	case strings.Contains(fmt.Sprint(output, err), "replaced"):
+	case err != nil:
+		t.Fatal(err)
+	default:
+		symptom = fmt.Errorf("all its instants are from after the promotion, and the check says only %q", output)
+	}
+	knownbug.Expect(t, "replaced-source-is-archived", symptom)
+}
+
 func TestAStandbyWhoseClocksAreAheadAgesNoKey(t *testing.T) {
 	t.Parallel()
 	start := func() *region {
@@ -162,16 +217,9 @@ func TestScriptsAndProbesFollowASwitch(t *testing.T) {
 	west.follow(east)
 	west.MustRun("standby", "promote")
 	west.awaitReply(west.Nodes[0], "OK", "SCRIPT", "FLUSH")
-	expectProbes := func(role, state string) {
-		for _, at := range front {
-			east.awaitReply(at, role, "ROLE")
-			east.awaitReply(at, "role:"+role, "INFO", "replication")
-		}
-		east.awaitReply(east.Nodes[0], "cluster_state:"+state, "CLUSTER", "INFO")
-	}
-	expectProbes("slave", "fail")
+	east.expectProbes(front, "slave", "fail")
 	east.MustRun("standby", "promote")
-	expectProbes("master", "ok")
+	east.expectProbes(front, "master", "ok")
 	east.awaitReply(east.Primary("gold"), "NOSCRIPT", "EVALSHA", digest, "1", "gold")
 	east.awaitReply(front[len(front)-1], "NOSCRIPT", "EVALSHA", digest, "1", "gold")
 }
