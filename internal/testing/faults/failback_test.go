@@ -178,7 +178,7 @@ func TestOpenBugAnArchiveOffersInstantsThatWereGivenUp(t *testing.T) {
 
 	var symptom error
 	switch output, err := east.Run("restore", folder, "--check"); {
-	case strings.Contains(fmt.Sprint(output, err), "replaced"):
+	case strings.Contains(fmt.Sprintf("%s %v", output, err), "replaced"):
 	case err != nil:
 		t.Fatal(err)
 	default:
