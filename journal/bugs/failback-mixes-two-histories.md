@@ -6,7 +6,7 @@
 
 **Cause.** A promotion and a recovery each take the next generation, and date its epochs by the second. Two clusters that knew nothing of each other so gave the same positions to different entries.
 
-**Fix.** Rule S7, from level 7. `follow` discards each partition whose generation is not below that of the successor's promotion. If further switches lie between, it discards each that is above the generation in which it began to serve. A second standby that may have pulled such a generation starts over, and needs `--accept-data-loss`.
+**Fix.** Rule S7, from level 7. `follow` discards each partition whose generation is not below that of the successor's promotion. If further switches lie between, it [now discards them all](failback-from-old-folders.md). A second standby that may have pulled such a generation starts over, and needs `--accept-data-loss`.
 
 Random bits in the generation would have made a collision unlikely, but generations are part of key versions, and must rise.
 

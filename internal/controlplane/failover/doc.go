@@ -137,8 +137,9 @@
 //   - S6: A cut comes with a map of the source's that is as new as any primary's, and the standby's own time is noted with it. It
 //     becomes the instant only with those settings, or later ones. Without it, a promotion could bring back a deleted user, or
 //     age keys by the difference of the two clusters' clocks.
-//   - S7: A cluster that turns to a successor discards each partition whose generation that one may have used too. A standby
-//     stops if a log of its source gets shorter within a generation. Without it, one position could name two entries.
+//   - S7: A cluster that turns to a successor discards each partition whose generation that one may have used too, and all
+//     of them if it lacks the map that the successor last followed. A standby stops if a log of its source gets shorter within a
+//     generation. Without it, one position could name two entries.
 //
 // In a switch the source yields, the standby takes its last cut as the instant, the source begins to follow, and only then is the
 // standby promoted. So the two never both serve.

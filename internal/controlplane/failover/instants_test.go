@@ -192,10 +192,30 @@ func TestAnOldSourceDropsTheGenerationsThatItsSuccessorNeverSaw(t *testing.T) {
 			next := newStandby(t, 3, successor)
 			next.expectRole(next.orderTwice(successor.handOver(next, 7)), clustermap.Promoting)
 			next.standby().Promotion.Generation, successor = 2, next
+			next.standby().Promotion.Layout = clustermap.Stamp{} // as after a switch below level 7, or else everything would go
 		}
 		source.expectRole(source.orderTwice(successor.notice(0)), clustermap.Replaced)
 		source.followAtALoss(successor, "every write that it took after")
 		source.expectDiscarded(1)
+	}
+}
+
+// It may have used an epoch again that is in its successor's logs, for other entries.
+func TestAnOldSourceOnOldFoldersDropsEverything(t *testing.T) {
+	for _, era := range []clustermap.EraID{0, 9} {
+		source, successor := newPair(t)
+		old := source.state.Map
+		source.raiseGeneration()
+		successor.catchUp(source, 5)
+		successor.expectRole(successor.orderTwice(successor.promoteOrder(0)), clustermap.Promoting)
+		followed := source.state.Map.Version
+		if source.state.Map = old; era != 0 { // it goes on to other maps of the same versions
+			for source.state.Map.Version <= followed {
+				source.apply(&Command{Founding: &Founding{Era: era}})
+			}
+		}
+		source.followAtALoss(successor, "every write that it took after")
+		source.expectDiscarded(0, 1)
 	}
 }
 

@@ -85,6 +85,9 @@ func (e *edit) leaveSource(role clustermap.Role, unixSeconds int64, begin func(*
 	standby := e.takeRole(role)
 	standby.Term++
 	standby.Promotion = clustermap.Promotion{At: unixSeconds * 1000, Generation: generation, Stepped: stepped - e.Map.Clock.Stepped}
+	if e.Map.Level >= clustermap.Level7 {
+		standby.Promotion.Layout = source.Layout
+	}
 	standby.Source, standby.Horizon = nil, nil
 	dated := date(unixSeconds)
 	for _, old := range e.Map.Partitions {

@@ -217,19 +217,21 @@ func (e *edit) follow(order *Follow) error {
 }
 
 // Positions compare only within one history (S7). A promotion and a forced recovery each take the next generation, and two
-// clusters that know nothing of each other take the same one.
+// clusters that know nothing of each other take the same one. A cluster that has gone back to old folders takes its own epochs again.
 
-// RivalPartitions returns those of an old source that may be in a generation which its successor has used for another history.
+// RivalPartitions returns those of an old source that may be in a generation or an epoch which its successor has for another history.
 func RivalPartitions(m *clustermap.Map, successor *SourceMap) (rivals []clustermap.PartitionID) {
 	if m.Level < clustermap.Level7 || m.Standby.Role == clustermap.Follows {
 		return nil
 	}
-	shared := m.Standby.Promotion.Generation // in which it began to serve
-	if theirs := successor.Settings.Standby; theirs.Peer == m.Cluster {
+	theirs := successor.Settings.Standby
+	mayHaveGoneBack := !m.History().Remembers(theirs.Promotion.Layout) // which it can't rule out after a further switch
+	shared := m.Standby.Promotion.Generation                           // in which it began to serve
+	if theirs.Peer == m.Cluster {
 		shared = theirs.Promotion.Generation - 1
 	}
 	for _, p := range m.Partitions {
-		if p.Epoch.Generation() > shared && !broken.Rule("S7 an old source keeps a generation that its successor has used") {
+		if mayHaveGoneBack || p.Epoch.Generation() > shared && !broken.Rule("S7 an old source keeps a generation that its successor has used") {
 			rivals = append(rivals, p.ID)
 		}
 	}

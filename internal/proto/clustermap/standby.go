@@ -144,6 +144,8 @@ type Promotion struct {
 	Earlier IDHold `cbor:"5,keyasint,omitzero"`
 	// LacksArchive says that the source had an archive, and that this cluster has had none since. It needs Level7.
 	LacksArchive bool `cbor:"10,keyasint,omitempty"`
+	// Layout is the [Source.Layout] that had been followed. A source that lacks it may have used the same epochs for other entries. It needs Level7.
+	Layout Stamp `cbor:"11,keyasint,omitzero"`
 }
 
 // An IDHold stops the time by which request IDs age at a promotion's instant, until one retention after the order. However long

@@ -80,7 +80,7 @@ func Follow(ctx context.Context, o Options, seeds []string, acceptLoss bool) (*a
 			o.Progress("the cluster drops " + dropped)
 		}
 		if rivals := failover.RivalPartitions(own.Map, order.Source); err == nil && len(rivals) > 0 {
-			o.Progress(fmt.Sprintf("it copies %s anew, since a recovery or restore has given them a history of their own", english.Plural(len(rivals), "partition", "")))
+			o.Progress(fmt.Sprintf("it copies %s anew, since a recovery, a restore or old folders may have given them a history of their own", english.Plural(len(rivals), "partition", "")))
 		}
 	}
 	if err != nil {
