@@ -36,6 +36,38 @@ func (r *region) awaitReply(at *process, text string, command ...string) {
 	})
 }
 
+// insist runs a command again until it succeeds, as the manual allows. A slow machine can cost it an election or a wait.
+func (r *region) insist(arguments ...string) {
+	r.t.Helper()
+	testcluster.Eventually(r.t, func() error {
+		_, err := r.Run(arguments...)
+		return err
+	})
+}
+
+// insistOnError runs a command again until it is refused for some reason. It must never succeed.
+func (r *region) insistOnError(reason string, arguments ...string) {
+	r.t.Helper()
+	testcluster.Eventually(r.t, func() error {
+		output, err := r.Run(arguments...)
+		if err == nil {
+			r.t.Fatalf("%q printed %q; want an error with %q", arguments, output, reason)
+		} else if strings.Contains(err.Error()+string(output), reason) {
+			return nil
+		}
+		return err
+	})
+}
+
+// changeUsers repeats a subcommand of ACL that ends in doubt, since it takes no request ID.
+func (r *region) changeUsers(arguments ...any) {
+	r.t.Helper()
+	testcluster.Eventually(r.t, func() error {
+		_, err := r.client.Do(r.t.Context(), append([]any{"ACL"}, arguments...)...)
+		return err
+	})
+}
+
 func (r *region) awaitRole(role clustermap.Role) {
 	r.t.Helper()
 	r.awaitMap(func(m *clustermap.Map) bool { return m.Standby.Role == role })
@@ -43,13 +75,14 @@ func (r *region) awaitRole(role clustermap.Role) {
 
 func TestAPromotionWhileTheSourcesControllersAreDown(t *testing.T) {
 	east, west := startRegions(t, 3, 3)
-	east.expect("+OK", "ACL", "SETUSER", "leaver", "on", ">leaked", "~*", "+@all")
-	west.MustRun("standby", "follow", east.Controllers[0].Addr)
+	east.changeUsers("SETUSER", "leaver", "on", ">leaked", "~*", "+@all")
+	east.awaitReply(east.Nodes[0], "OK", "AUTH", "leaver", "leaked")
+	west.insist("standby", "follow", east.Controllers[0].Addr)
 	if known := west.awaitMap((*clustermap.Map).Created).Standby.Seeds; len(known) != len(east.Controllers) {
 		t.Errorf("the standby knows only the controllers %v", known)
 	}
 	each(west.Controllers, (*process).Kill)
-	east.expect(":1", "ACL", "DELUSER", "leaver")
+	east.changeUsers("DELUSER", "leaver")
 	east.expect("+OK", "SET", "gold", "1")
 	front := append(slices.Clone(east.Nodes), east.AddGateway())
 	news, err := east.client.Subscribe(t.Context(), client.Channel("news"))
@@ -59,7 +92,7 @@ func TestAPromotionWhileTheSourcesControllersAreDown(t *testing.T) {
 	each(east.Controllers, (*process).Kill)
 	each(west.Controllers, (*process).Start)
 	west.awaitInstant()
-	west.MustRun("standby", "promote", "--accept-data-loss")
+	west.insist("standby", "promote", "--accept-data-loss")
 	west.expect(":2", "INCR", "gold")
 	west.awaitReply(west.Nodes[0], "WRONGPASS", "AUTH", "leaver", "leaked")
 
@@ -74,7 +107,7 @@ func TestAPromotionWhileTheSourcesControllersAreDown(t *testing.T) {
 	}
 	each(east.Controllers, (*process).Start)
 	west.awaitMap(func(m *clustermap.Map) bool { return len(m.Standby.Untold) == 0 })
-	east.MustRun("standby", "forget")
+	east.insist("standby", "forget")
 	east.expect(":2", "INCR", "gold")
 	east.expectProbes(front, "master", "ok")
 }
@@ -98,43 +131,40 @@ func each(processes []*process, do func(*process)) {
 func TestARegionThatWasRecoveredFromOneDiskFollowsAndTakesOver(t *testing.T) {
 	east, west := startRegions(t, 3, 3)
 	east.expect("+OK", "SET", "gold", "1")
-	west.follow(east)
+	west.insist("standby", "follow", east.ControllerList())
 	east.KillAll()
 	each(east.Nodes[1:], (*process).Wipe)
-	west.MustRun("standby", "promote", "--accept-data-loss")
+	west.insist("standby", "promote", "--accept-data-loss")
 	west.expect(":2", "INCR", "gold")
 
 	east.StartAll()
 	east.awaitRole(clustermap.Replaced)
-	east.expectError("has been replaced", "backup", filepath.Join(t.TempDir(), "stale"))
-	testcluster.Eventually(t, func() error {
-		_, err := east.Run("recover", "--accept-data-loss", "--stopped", east.Nodes[1].Name+","+east.Nodes[2].Name)
-		return err
-	})
-	east.follow(west, "--accept-data-loss")
+	east.insistOnError("has been replaced", "backup", filepath.Join(t.TempDir(), "stale"))
+	east.insist("recover", "--accept-data-loss", "--stopped", east.Nodes[1].Name+","+east.Nodes[2].Name)
+	east.insist("standby", "follow", west.ControllerList(), "--accept-data-loss")
 
 	// It then loses two disks again as a standby, with its controllers down.
 	east.KillAll()
 	each(east.Nodes[1:], (*process).Wipe)
 	east.StartAll()
 	east.awaitInstant()
-	east.MustRun("standby", "promote")
+	east.insist("standby", "promote")
 	east.expect(":3", "INCR", "gold")
 }
 
 func TestAFailbackThatIsCalledOffKeepsTheOldSourcesData(t *testing.T) {
 	east, west := startRegions(t, 3, 3)
 	east.expect("+OK", "SET", "gold", "1")
-	west.follow(east)
+	west.insist("standby", "follow", east.ControllerList())
 	east.KillAll()
-	west.MustRun("standby", "promote", "--accept-data-loss")
+	west.insist("standby", "promote", "--accept-data-loss")
 	successor := west.awaitMap((*clustermap.Map).Created)
 	west.KillAll()
 	east.StartAll()
 	east.awaitWhole()
 	east.order(failover.StandbyOrder{Follow: &failover.Follow{Source: failover.SourceMapOf(successor), Seeds: successor.Controllers, AcceptsLoss: true}})
-	east.expectError("nothing has changed", "standby", "forget")
-	east.MustRun("standby", "forget", "--accept-data-loss")
+	east.insistOnError("nothing has changed", "standby", "forget")
+	east.insist("standby", "forget", "--accept-data-loss")
 	east.expect(":2", "INCR", "gold")
 	east.awaitWhole()
 }
@@ -146,7 +176,7 @@ func TestAReplacedSourceGivesItsArchiveNoInstant(t *testing.T) {
 	archiver.Launch()
 	east.awaitLog(archiver, "ready")
 	east.awaitStatus("archived", func(s *admin.Status) bool { return len(s.Archives) > 0 })
-	west.follow(east)
+	west.insist("standby", "follow", east.ControllerList())
 	west.awaitMap(func(m *clustermap.Map) bool { return m.Standby.Instant.Archived })
 	west.order(failover.StandbyOrder{Promote: &failover.Promote{Began: west.awaitMap((*clustermap.Map).Created).Standby.Began}})
 	east.awaitLog(archiver, "another cluster takes the writes")
@@ -160,9 +190,9 @@ func TestAReplacedSourceGivesItsArchiveNoInstant(t *testing.T) {
 
 func TestOpenBugAnArchiveOffersInstantsThatWereGivenUp(t *testing.T) {
 	east, west := startRegions(t, 3, 3)
-	west.follow(east)
+	west.insist("standby", "follow", east.ControllerList())
 	east.KillAll()
-	west.MustRun("standby", "promote", "--accept-data-loss")
+	west.insist("standby", "promote", "--accept-data-loss")
 	west.KillAll()
 
 	east.StartAll()
@@ -194,7 +224,7 @@ func TestAStandbyWhoseClocksAreAheadAgesNoKey(t *testing.T) {
 	}
 	east, west := start(), start()
 	east.expect("+OK", "SET", "session", "x", "EX", 7*24*3600)
-	west.follow(east)
+	west.insist("standby", "follow", east.ControllerList())
 	west.setClocks(10 * 24 * time.Hour)
 	west.await("its time has jumped", func() bool {
 		_, _ = west.Run("clock", "accept") // which does nothing until the nodes have reported their clocks
@@ -202,10 +232,10 @@ func TestAStandbyWhoseClocksAreAheadAgesNoKey(t *testing.T) {
 		return time.Until(time.UnixMilli(now.Int)) > 24*time.Hour
 	})
 	west.awaitProblem("ahead of its source's")
-	west.expectError("ahead of its source's", "standby", "promote")
+	west.insistOnError("ahead of its source's", "standby", "promote")
 	east.expect(":1", "EXISTS", "session")
 	east.KillAll()
-	west.MustRun("standby", "promote", "--accept-data-loss")
+	west.insist("standby", "promote", "--accept-data-loss")
 	west.expect(":1", "EXISTS", "session")
 }
 
@@ -214,11 +244,11 @@ func TestScriptsAndProbesFollowASwitch(t *testing.T) {
 	east, west := startRegions(t, 3, 3)
 	front := append(slices.Clone(east.Nodes), east.AddGateway())
 	each(front, func(at *process) { east.awaitReply(at, digest, "SCRIPT", "LOAD", "return 1") })
-	west.follow(east)
-	west.MustRun("standby", "promote")
+	west.insist("standby", "follow", east.ControllerList())
+	west.insist("standby", "promote")
 	west.awaitReply(west.Nodes[0], "OK", "SCRIPT", "FLUSH")
 	east.expectProbes(front, "slave", "fail")
-	east.MustRun("standby", "promote")
+	east.insist("standby", "promote")
 	east.expectProbes(front, "master", "ok")
 	east.awaitReply(east.Primary("gold"), "NOSCRIPT", "EVALSHA", digest, "1", "gold")
 	east.awaitReply(front[len(front)-1], "NOSCRIPT", "EVALSHA", digest, "1", "gold")
