@@ -95,6 +95,7 @@ The last search, of 50,000 seeds, passed.
 
 The scripted source has one history, so it could not show [a failback that mixes two](bugs/failback-mixes-two-histories.md). `TestSeedsAsAPair` runs two simulated clusters on one scheduler, each with its own controllers, through switches, disasters, forced recoveries, refills and failbacks that are called off.
 Each promotion must go on from the other's digest at the instant, a switch must keep every answered write, and a standby that is free of doubt must come to serve. With rule S7 broken, the third seed fails.
+Its load is light and its chunks are large, so that replicas can catch up. A second reader ran 1,000 seeds with the usual settings, and paused the load in waits of over 5 s. None lost a write, and 13 ran out of patience for an instant. The four that were traced had chunks of one entry and the heaviest load, and their replicas were still advancing.
 
 It found one fault, in new code: after `forget` without an instant, a node that had restarted counted as empty, and the partition waited for a recovery. It imitates the liaison, the cutter and the puller, and has no wrong clocks.
 
@@ -104,7 +105,7 @@ It found one fault, in new code: after `forget` without an instant, a node that 
 - A source's node serves until it or its controllers [hear of the promotion](bugs/old-source-serves-without-controllers.md).
 - Standbys of one source know nothing of each other, so [two can be promoted](bugs/two-successors.md) while it is away.
 - While a partition is copied anew, one replica alone holds the instant.
-- A folder put together from data of before `follow` and a log of after it would pass for the source's. The simulator does not make one.
+- A folder put together from data of before `follow` and a log of after it would [pass for the source's](bugs/standby-mixes-a-folder.md). The simulator's random runs do not make one.
 - A source that goes back to old folders is [not always noticed](bugs/standby-follows-a-rollback.md).
 - Only `follow` compares the nodes' memory. A smaller node that joins later, or an old source after a switch, runs under the other cluster's limits.
 - Edges are recruited only after promotion, so an event is overloaded until they have filled.

@@ -12,4 +12,4 @@
 
 **Tests.** `TestAReplacedSourceGivesItsArchiveNoInstant` and `TestAPromotedClusterIsDueItsSourcesArchive`.
 
-**Still open.** The instants from before the old source heard of its replacement stay in its archive, and are not marked.
+**Still open.** The instants from before the old source heard of its replacement stay in its archive, and are not marked. `TestOpenBugAnArchiveOffersInstantsThatWereGivenUp` shows it.
