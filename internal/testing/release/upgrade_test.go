@@ -50,7 +50,7 @@ func (r release) program(t *testing.T) string {
 	check(t, err)
 	path := filepath.Join(root, "bin", "test", "tallow-"+r.commit)
 	if r.hasSmallGrants {
-		path += "-small-grants"
+		path += "-frugal"
 	}
 	if _, err := os.Stat(path); err == nil {
 		return path
@@ -67,7 +67,8 @@ func (r release) program(t *testing.T) string {
 	}
 	run(exec.Command("tar", "-xf", archive, "-C", source))
 	if r.hasSmallGrants {
-		replaceIn("internal/exec/engine/ledger.go", "fewestPartitions = 2, 64", "fewestPartitions = 2, 1 << 20")(t, source)
+		// Only the primary's own choice may change. The constant also decides what a lock holds, in which all replicas must agree.
+		replaceIn("internal/exec/engine/ledger.go", "max(e.store.MostPartitions(), fewestPartitions)", "1 << 20")(t, source)
 	}
 	run(exec.Command("go", "build", "-C", source, "-trimpath", "-buildvcs=false", "-o", unfinished, "./cmd/tallow"))
 	check(t, os.Rename(unfinished, path))
