@@ -52,7 +52,11 @@ func (q *partitionQueue) dropOverdue(now instant) {
 	if first != nil && first.mode == pipelined && first.kind == placeholder && first.place.holders[first] {
 		first.submitted = now // it has had its turn, and what it waits for has a timeout of its own
 	}
-	if first != nil && q.isOverdue(first, now) && q.key.isOfStream() {
+	// A node keeps an expired request only while that makes progress, which then counts for the rest of its stream too.
+	moves := false
+	isDue := func(r *request) bool { return q.isOverdue(r, now) && (r.expired || !moves) }
+	if first != nil && isDue(first) && q.key.isOfStream() {
+		moves = first.expired && q.cancelOverdue(first, now)
 		q.spreadExpiry(now)
 		for r := q.requests.tail; r != nil; r = r.prev {
 			if q.isAwaited(r, now) {
@@ -60,7 +64,7 @@ func (q *partitionQueue) dropOverdue(now instant) {
 				break
 			}
 		}
-		for r := q.requests.head; r != first && q.isOverdue(r, now); r = r.next {
+		for r := q.requests.head; r != first && isDue(r); r = r.next {
 			if r.mayBeRepeatedBlindly() {
 				q.cancelOverdue(r, now)
 			}
@@ -68,7 +72,7 @@ func (q *partitionQueue) dropOverdue(now instant) {
 	}
 	for r := range (&requestList{head: first}).all {
 		switch {
-		case !q.isOverdue(r, now) || q.cancelOverdue(r, now):
+		case !isDue(r) || q.cancelOverdue(r, now):
 			return
 		case !q.isAwaited(r, now):
 			err := q.timeoutError(r)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -303,4 +304,37 @@ func TestGatewayThatWasStarvedDoesNotTakeItsNodeForSilent(t *testing.T) {
 	c.unlock()
 	count.reply(":1")
 	counted.wantReply(t, ":1")
+}
+
+func TestStreamWaitsBehindAnExpiredWriteThatItsNodeKeeps(t *testing.T) {
+	f := newFakeCluster(t)
+	c := f.client(Options{QuietAfter: time.Hour})
+	var counted []outcome
+	var counts []call
+	stream, turn := c.Stream(), firstTurn()
+	for range 2 {
+		counted = append(counted, send(t, stream.InTurn(turn), "EVAL", "return 1", 1, "k"))
+		counts = append(counts, f.nodes[0].expect("EVAL return 1 1 k"))
+		turn.Number++
+	}
+	c.mu.Lock()
+	c.starvedUntil = now() + time.Hour // the node is not silent
+	for _, q := range c.queues {
+		q.window = 2
+	}
+	c.unlock()
+	counted = append(counted, send(t, stream.InTurn(turn), "EVAL", "return 2", 1, "k"))
+	stream.ExpireTurns(clustermap.SlotOf("k"), firstTurn().Number)
+	age(c, 2*patience)
+	counts[0].reply(":1")
+	counts[1].reply(":1")
+	f.nodes[0].expect("EVAL return 2 1 k").reply(":1")
+	for _, count := range counted {
+		count.wantReply(t, ":1")
+	}
+	for len(f.cancels) > 0 {
+		if asked := <-f.cancels; asked.args[1] != "EXPIRE" {
+			t.Errorf("the node got %s", asked)
+		}
+	}
 }
