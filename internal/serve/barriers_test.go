@@ -61,3 +61,22 @@ func TestScriptsThatTakeTurnsWithWaitersDoNotTimeOutWhileTheyMove(t *testing.T) 
 		t.Error("it waits on in a line that stands still")
 	}
 }
+
+func TestWaiterWhoseTimeIsOverDoesNotWaitForALineOfScripts(t *testing.T) {
+	const count = 40
+	p, waiters := parkWaiters(slices.Repeat([]string{"BLPOP q 0"}, count)...)
+	var scripts []*call.Request
+	for range count - 1 {
+		scripts = append(scripts, p.pop("EVAL return 1 q", nil))
+	}
+	leaver := waiters[count-1]
+	leaver.Wait.Ended.Store(true)
+	leaver.Wait.Review()
+	p.r.admission.startWaiting()
+	for range 4 * count {
+		p.run(stepTime, func() {})
+	}
+	if at := slices.Index(p.ended, leaver); at < 0 || at > slices.Index(p.ended, scripts[count/2]) {
+		t.Errorf("it has ended at place %d of %d", at, len(p.ended))
+	}
+}

@@ -3,6 +3,7 @@ package serve
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -249,7 +250,9 @@ func (a *admission) reviewLocked() {
 		if first := f.requests.Front(); first.PopName != nil { // as its turn will see it. So pipelines of pops take turns
 			first.arrived = max(first.arrived, f.movedAt)
 		}
-		f.place = rank(f)
+		if f.place = max(rank(f), math.MinInt64+1); a.waiters != nil && onlyLooks(f.requests.Front()) {
+			f.place = math.MinInt64
+		}
 	}
 	slices.SortStableFunc(q.locked.Items(), func(f, g *flow) int {
 		return cmp.Or(cmp.Compare(f.place, g.place), cmp.Compare(f.requests.Front().ticket, g.requests.Front().ticket))
@@ -281,6 +284,12 @@ func (a *admission) reviewLocked() {
 	}
 	q.readySuccessors(wasReady)
 	a.gate.expectsPops = gate.EndReview() && q.locked.Len() > 0
+}
+
+// onlyLooks reports whether a request is a read, or a waiter whose time is over. Those go first, since a
+// key with waiters takes one script in each few commits, and a line of those may last for seconds.
+func onlyLooks(p *pending) bool {
+	return !p.Write && p.Call != nil && p.Call.Step == nil || p.Wait != nil && p.Wait.Ended.Load()
 }
 
 // readySuccessors has each Finish among the ready flows, from some place on, followed by the chain of those that wait for it.
