@@ -1,11 +1,13 @@
 package serve
 
 import (
+	"errors"
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // awaitShare sends an open Prepare that waits for its keys.
@@ -80,4 +82,15 @@ func TestStepPassesOnlyTheWaitersThatWaitForABlock(t *testing.T) {
 	step := twophase.Step{Kind: twophase.Decide, Attempt: []byte("1-other"), Wait: true}
 	decision := p.send(step.AppendPayload(nil, blockOf("DEL other")), true, nil)
 	p.expectEnded(t, script, w[1], decision)
+}
+
+// The two then run back to back, so the second one's reply counts the waiter's element.
+func TestOpenBugMatchCountsTheJobOfAWaiterWithARequestID(t *testing.T) {
+	p, _ := parkWaiters("ONCE 1-waiter BLPOP wallet 0")
+	p.awaitShare("first", "RPUSH wallet job")
+	var symptom error
+	if p.awaitShare("second", "RPUSH wallet job").Logged {
+		symptom = errors.New("a second push holds the list before the waiter has been served")
+	}
+	knownbug.Expect(t, "matches-pass-waiters", symptom)
 }

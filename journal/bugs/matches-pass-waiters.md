@@ -15,3 +15,7 @@ Only the gate has changed, so this holds at level 6 too. Shares that were open b
 **Cost.** Matches [take turns](../lone-shares.md#cost) on a capped queue, a stream or a sorted set with idle workers, and on a list whose workers use `BLMOVE` or name several keys.
 
 **Tests.** `serve/awaitedshares_test.go`.
+
+## Still open
+
+Shares that only push still run back to back, so their replies count the jobs of waiters. Beside four waiters with request IDs, four such matches got 1, 2, 3 and 4 in each of 20 rounds, as they do from 0.5.0. Plain pushes all get 1, and the manual allows more only for a waiter without a request ID. Each waiter does get its job. To make those matches take turns would cost [most of their rate](../lone-shares.md#cost). `TestOpenBugMatchCountsTheJobOfAWaiterWithARequestID` shows it.
