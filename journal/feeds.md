@@ -42,6 +42,8 @@ A reader's cursor can be dated after the gap that ended its history, since a rep
 | Refuse a cursor that names no record | The manual's reader would crash, and so would one that asks between a restore and its gap |
 | **Put the generation above the count, and send a cursor that matches no record back to a gap** | Chosen. The count leaps by 10¹⁴, so its last digits still rise by one, and it fits in a JavaScript number up to generation 90 |
 
+The generation alone proved too little, since a restore does not raise it. So [a restore raises the number too](bugs/cursor-across-a-restore.md), and it counts toward those 90.
+
 A reader that has caught up costs one comparison, and any other one more descent of the tree, and only in a stream that has been reset.
 
 ## Giving way

@@ -8,6 +8,8 @@
 
 **Fix.** From level 7 [the count names the generation](../feeds.md#cursors-of-a-lost-history). A cursor that names no record starts at the gap that ended its history. Two histories can share a generation, as when two standbys are promoted. They are then told apart unless both gave out the same count in the same millisecond.
 
+A restore [now starts a history too](cursor-across-a-restore.md).
+
 **Cost.** The count leaps at such a gap. In a stream that has had one, a made-up cursor such as `TIME-1` starts at a gap too.
 
 **Test.** `TestCursorOfALostHistoryStartsAtTheGapThatEndedIt` and `TestCursorOfATwinGenerationMeetsAGap`. `TestStreamTakesEachChangeOnceOrShowsAGap` now expects the leap.

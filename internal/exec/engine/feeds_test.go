@@ -201,6 +201,25 @@ func TestCursorOfALostHistoryStartsAtTheGapThatEndedIt(t *testing.T) {
 	}
 }
 
+func TestCursorPastTheEndOfItsHistoryRepeatsNoneOfIt(t *testing.T) {
+	t.Parallel()
+	east, west := fedNode(t), newNode(t, engine.Options{})
+	east.deliverTo(east)
+	east.promote()
+	east.do("SET shared 1")
+	east.deliverTo(east)
+	east.replayOn(west)
+	east.do("SET lost 1")
+	east.deliverTo(east)
+	cursor := east.do("XREVRANGE " + feedStream + " + - COUNT 1").Elements[0].Elements[0].Text()
+	west.now, west.epoch = east.now+10, east.epoch
+	west.promote()
+	west.deliverTo(west)
+	if met := west.streamed("(" + cursor); len(met) != 1 || !strings.Contains(met[0], "gap") {
+		t.Errorf("the cursor %s meets %q", cursor, met)
+	}
+}
+
 func TestOutboxAndStreamGiveWayWithAGap(t *testing.T) {
 	t.Parallel()
 	n := fedNode(t)

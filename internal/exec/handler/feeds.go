@@ -24,6 +24,8 @@ func init() {
 // recordOverhead is about what a stream's pages spend on a record beside its body.
 const recordOverhead = 24
 
+var restoredGap = feed.Restored.Record().Append(nil)
+
 // putInFeed ignores the changes of a feed that has been deleted.
 func putInFeed(c *run) {
 	id, _ := binary.Uvarint(c.args[2])
@@ -47,13 +49,21 @@ func putInFeed(c *run) {
 	if last := (stream.ID{Time: inbox.LastTime, Seq: inbox.Count}); w.Last != last || inbox.Feed != id || inbox.Generation != c.Tx.Generation() { // F4
 		inbox.LastTime, inbox.Count = max(last.Time, w.Last.Time), max(last.Seq, w.Last.Seq)
 		if c.Level() >= sinceCountsNameHistories {
-			inbox.Count = feed.InHistory(inbox.Count, c.Tx.Generation())
+			history := feed.HistoryOf(inbox.Count)
+			if wasRestored := w.Last != last && w.Last != (stream.ID{}); wasRestored || inbox.Generation != c.Tx.Generation() {
+				history++
+			}
+			inbox.Count = feed.InHistory(inbox.Count, max(history, c.Tx.Generation()))
 		}
 		w.add(c.readClock(), feed.Reset.Record().Append(nil))
 	}
 	for source, change := range (&feed.Batch{Bytes: c.args[3]}).All() {
 		isNeedless := inbox.Gaps == 0 && bytes.Equal(change.Record, feed.Start) // F6
 		if c.Tx.Step(1); !isNeedless && inbox.Admit(source, change.End) {
+			// A stream that was restored empty shows that by this gap alone.
+			if feed.HistoryOf(inbox.Count) == 0 && bytes.Equal(change.Record, restoredGap) && c.Level() >= sinceCountsNameHistories {
+				inbox.Count, w.endsInGap = feed.InHistory(inbox.Count, 1), false
+			}
 			w.add(change.Time, change.Record)
 		}
 	}
@@ -129,7 +139,16 @@ func resumeAfter(s *stream.Stream, name []byte, cursor stream.ID) stream.ID {
 	if isOwn || feed.HistoryOf(reached.Seq) == 0 {                                                         // then a gap is still ahead
 		return cursor
 	}
-	history := min(feed.HistoryOf(cursor.Seq)+1, feed.HistoryOf(reached.Seq))
+	if history := min(feed.HistoryOf(cursor.Seq), feed.HistoryOf(reached.Seq)); history < feed.HistoryOf(s.Top().Seq) {
+		if end := startOfHistory(s, history+1); !reached.Before(lastThrough(s, end)) {
+			return end
+		}
+	}
+	return startOfHistory(s, feed.HistoryOf(reached.Seq)) // which is a twin of the cursor's
+}
+
+// startOfHistory returns an ID just before the first record of a history, or of a later one.
+func startOfHistory(s *stream.Stream, history uint32) stream.ID {
 	first := stream.ID{Seq: feed.InHistory(0, history)}
 	first.Time = uint64(sort.Search(int(s.Top().Time), func(time int) bool {
 		return lastThrough(s, stream.ID{Time: uint64(time), Seq: math.MaxUint64}).Seq >= first.Seq

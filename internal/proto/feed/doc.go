@@ -16,8 +16,9 @@
 //	    those, since it is new. So the reader of a feed that was made again learns of all that it has missed.
 //	F7  A feed gives way. An entry adds no more than its call may change, and an outbox no more than [OutboxLimit]. Where
 //	    a disk runs short, the primary empties outboxes and trims streams. Each of those leaves a gap.
-//	F8  The count in a record's ID names the generation in which its stream was last reset. A cursor that names no
-//	    record of such a stream comes from a history that was lost, so its reader starts at the gap that ended that.
+//	F8  The count in a record's ID names its history. That rises with each restore or generation, to the generation at
+//	    least. Once it has, a cursor that names no record comes from a history that was lost, so its reader starts at the
+//	    gap that ended that.
 //	F9  No gap makes up for an expiry, since its key is gone. So a backup has the keys that await reaping, the outboxes and
 //	    the inboxes, and a restore passes on each expiry that its stream had yet to get.
 package feed

@@ -24,18 +24,19 @@ type Inbox struct {
 	marks []mark
 }
 
-// historySpan is more records than a stream ever gets. Above it, a count has the generation in which the stream was last reset (F8).
+// historySpan is more records than a stream ever gets. Above it, a count has the number of its history (F8).
 const historySpan = 1e14
 
-// HistoryOf returns that generation.
+// HistoryOf returns that number.
 func HistoryOf(count uint64) uint32 { return uint32(count / historySpan) }
 
 // RecordsIn returns the rest of a count.
 func RecordsIn(count uint64) uint64 { return count % historySpan }
 
-// InHistory moves a count on to a generation, unless it is beyond that.
-func InHistory(count uint64, generation uint32) uint64 {
-	return max(count, uint64(generation)*historySpan+RecordsIn(count))
+// InHistory moves a count on to a history, unless it is beyond that, or no count is so high.
+func InHistory(count uint64, history uint32) uint64 {
+	const lastHistory = math.MaxInt64/uint64(historySpan) - 1
+	return max(count, min(uint64(history), lastHistory)*historySpan+RecordsIn(count))
 }
 
 // IsCount is false for the numbers with which an ID stands for the start or the end of a millisecond.

@@ -24,7 +24,11 @@ type rig struct {
 func start(t *testing.T, options testcluster.Options) *rig {
 	t.Parallel()
 	options.Partitions = 8
-	r := &rig{Cluster: testcluster.Start(t, options), t: t}
+	return dial(t, testcluster.Start(t, options))
+}
+
+func dial(t *testing.T, cluster *testcluster.Cluster) *rig {
+	r := &rig{Cluster: cluster, t: t}
 	var err error
 	if r.client, err = client.Dial(t.Context(), client.Options{Seeds: r.Seeds(), Timeout: testcluster.Patience, Patient: true}); err != nil {
 		t.Fatal(err)
