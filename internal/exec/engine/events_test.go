@@ -130,12 +130,13 @@ func TestEveryWriteThatChangesAVersionLeavesOneRecord(t *testing.T) {
 		for key := range cmd.Keys() {
 			before[string(key)] = n.call("VERSION", string(key)).Int
 		}
-		n.call(args...)
+		reply := n.call(args...)
 		records := n.takeRecords()
+		makesTimers := (cmd.Spec.Name == "set" || cmd.Spec.Name == "msetex") && reply.Kind != resp.Error && !slices.Contains(args, "XX")
 		for key, was := range before {
 			is := n.call("VERSION", key).Int
 			own := slices.DeleteFunc(slices.Clone(records), func(r resp.Value) bool { return r.Field("key").Text() != key })
-			isLateTimer := was == 0 && is == 0 && len(own) == 1 && own[0].Field("op").Text() == "expired" && cmd.Spec.Is(command.SetsExpiry)
+			isLateTimer := was == 0 && is == 0 && len(own) == 1 && own[0].Field("op").Text() == "expired" && makesTimers
 			if len(own) > 1 || (len(own) == 1) != (is != was || isLateTimer) || is != was && is != 0 && own[0].Field("version").Text() != fmt.Sprint(is) {
 				t.Fatalf("%.300q took %s from version %d to %d, and left %.500v", args, key, was, is, own)
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -37,6 +38,6 @@ func TestSplitCommandIsRepeatedThroughAnUpgrade(t *testing.T) {
 		repeat()
 		restartAs(cluster, gateway.Binary, member)
 	}
-	cluster.WaitHealthy()
+	testcluster.Eventually(t, func() error { return expectLevel(cluster, clustermap.Level7) })
 	repeat()
 }
