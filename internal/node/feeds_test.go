@@ -7,6 +7,7 @@ import (
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/feed"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func TestGapGoesToTheStreamsThatItConcernsAndNoOthers(t *testing.T) {
@@ -62,4 +63,13 @@ func TestFeedsGiveWayOnlyWhereThatMakesRoom(t *testing.T) {
 	if got := surplusOf([]feedHolding{{1, "", 30 * mib, 60 * mib}}, 3, 4*mib); got != nil {
 		t.Errorf("%v goes, though enough is being freed", got)
 	}
+}
+
+func TestOpenBugFeedIsTrimmedInVain(t *testing.T) {
+	const mib = 1 << 20
+	var symptom error
+	if got := surplusOf([]feedHolding{{1, "the only stream", 100 * mib, -250 * mib}}, 3, 0); got != nil {
+		symptom = fmt.Errorf("%v goes, though the disk would be full without the whole stream", got)
+	}
+	knownbug.Expect(t, "feed-trimmed-in-vain", symptom)
 }
