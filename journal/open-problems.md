@@ -108,6 +108,7 @@ The first few were at a load of 200 to 900 on 32 cores.
 - One checked run on five copies had clients with no answer, and ended 750 s late. The checker may be the cause.
 - Popping scripts on keys that blocks across slots lock made 437 calls, against over 6,000 without the blocks.
 - Seed 35184372090430 of `TestSeedsWithAHome`, one of 3,000 at 6d430e05, leaves two partitions sealed until an operator forces them. The controllers had them in doubt (R15), and a witness then lost its disk. `mayLackWitnesses` does not allow for that.
+- Seeds 9953 and 26868 of blocksim's `TestMatches` make no progress in time. In the first, matches with three boards and different pivots keep closing cycles, and each takes [a timer of 200 ms](open-shares.md#what-stands-in-the-way) to end. It passes without [lone shares](lone-shares.md), and it is not known whether those make such cycles likelier. The second fails without them too.
 - `survives_zone_loss` is briefly false during moves.
 - `import --follow` reported a differing key in one of 37 runs. [T43](bugs/T43.md) may be the cause.
 - `TestRunningArchiverFollowsARollback` failed in 2 of 30 runs at a load of 470, apparently while no controller led.

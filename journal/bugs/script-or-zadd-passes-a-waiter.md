@@ -9,7 +9,7 @@ Two `ZADD`s of one member, beside two waiters, fed only one of them.
 
 **Fix.** Both exceptions are deleted. That alone brought back their reason: beside one idle worker, 1,982 of 2,000 pipelined scripts that fed nobody were refused.
 
-So from level 7, where the last four writes have fed nobody, scripts share a commit behind **barriers** (`serve/barriers.go`). A barrier is an entry with the awaited keys. If the scripts just before it have filled one, it stops the log as an exceeded grant does, and the primary serves the waiters before it logs the rest again. Those 2,000 then took 0.2 s. Where scripts do feed waiters there are no barriers, since each stop would cost the whole partition a commit. There the wait for a turn counts as progress, so a node refuses nothing while the line moves. A gateway still gives up after 4 s: of 2,000 such scripts that were sent at once, 330 were refused, where 0.5.0 ran all in a second. That is open. Its cure would be to serve a waiter in the entry of the script that feeds it.
+So from level 7, where the last four writes have fed nobody, scripts share a commit behind **barriers** (`serve/barriers.go`). A barrier is an entry with the awaited keys. If the scripts just before it have filled one, it stops the log as an exceeded grant does, and the primary serves the waiters before it logs the rest again. Those 2,000 then took 0.2 s. Where scripts do feed waiters there are no barriers, since each stop would cost the whole partition a commit. There the wait for a turn counts as progress, so a node refuses nothing while the line moves. [Nor does a gateway](line-of-scripts-times-out.md), for plain writes. A faster way would serve a waiter in the entry of the script that feeds it.
 
 **Cost.** [The table](../lone-shares.md#cost) has it. A cheaper exact way for `ZADD` would follow each member that is in the log, and was not built.
 

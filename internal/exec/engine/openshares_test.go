@@ -163,3 +163,17 @@ func TestRepeatedDecisionOfAReadingBlockCommitsOnce(t *testing.T) {
 		a.send(twophase.Step{Kind: twophase.Finish, Slot: slot, Attempt: step.Attempt, Commit: true, IsOpen: true, Turn: order.TurnIn(slot)}, nil, "done *[_]")
 	}
 }
+
+// These reads hold a key together at level 7 too, so an earlier share can take them past the limit on visits.
+func TestSharesThatHoldAKeyTogetherAreNeverRefusedForTheirVisits(t *testing.T) {
+	n := newSteppingNode(t)
+	n.changeSettings(func(s *clustermap.Settings) { s.CallVisits = 100 })
+	share, value := strings.Repeat("HGET history f; ", 3)+"INCR {history}n", strings.Repeat("v", 60<<10)
+	a := n.openAttempt("a", "HSET history f "+value, "opened...")
+	b := n.openAttempt("b", share, "opened...")
+	a.send(a.order(), nil, "done...")
+	b.send(b.order(), nil, fmt.Sprintf("done *[%q %q -OOM this block's keys have grown...", value, value))
+	n.expect("GET {history}n", `"1"`)
+	n.openAttempt("late", share, "refused -OOM...")
+	n.expectSameOnBackup()
+}

@@ -161,7 +161,11 @@ func (h *history) seesTwoTimes(op *operation) bool {
 	return span.Until != 0 && span.Until <= span.From && !slices.ContainsFunc(op.guards, h.hasChanged)
 }
 
-func (h *history) hasChanged(g guard) bool { return h.ask("VERSION "+g.key).Int != g.serialVersion }
+// hasChanged compares the runs that have written the key. A run's entries shift if a call goes before it and expires its ticket first.
+func (h *history) hasChanged(g guard) bool {
+	const withinRun = passersApart - 1
+	return h.ask("VERSION "+g.key).Int&^withinRun != g.serialVersion&^withinRun
+}
 
 // mayFailEitherWay allows any failure of a block that has met two, one of them a guard's.
 func (h *history) mayFailEitherWay(op *operation, reply []byte) bool {
