@@ -79,3 +79,6 @@ The second half is for a copy that was taken during the run. A folder that went 
 **Cost.** Three syncs at each start. A fresh copy in a former drill's place has the very steps of this bug, so it counts as old too.
 
 **Tests.** `TestFoldersOfADrillDoNotPassForTheClusters` and `TestFolderMustHaveBeenThroughTheLastRunAtItsPath`.
+
+**A failure of that test.** On a crowded machine, all of the drill's folders once passed. Every test kept its marks in the machine's two places, which hold 1,024 files each. Those turned over in under a minute, while the live cluster had been stopped for 100 s.
+Each test of the current program now has places of its own (`TestMarksAreSharedOnlyWithinATest`).

@@ -73,6 +73,9 @@ func Start(t testing.TB, options Options) *Cluster {
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	options.Partitions = cmp.Or(options.Partitions, 64)
+	if _, isBuilt := built.Load(options.Binary); isBuilt || options.Binary == "" { // an older release may refuse the settings
+		options.Env = slices.Concat(ownMarks(t), options.Env)
+	}
 	if options.Binary == "" {
 		options.Binary = Binary(t)
 	} else {

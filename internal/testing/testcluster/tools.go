@@ -70,6 +70,9 @@ func Binary(t testing.TB) string {
 
 var buildOnce = sync.OnceValues(func() (string, error) { return Build("tallow", nil) })
 
+// built has the paths that Build has returned.
+var built sync.Map
+
 // Build brings a program of that name in bin/test up to date, and returns its path. If given,
 // prepare returns more flags for `go build`, and may write what they need in that folder.
 func Build(name string, prepare func(root, dir string) (flags []string, err error)) (string, error) {
@@ -106,6 +109,7 @@ func Build(name string, prepare func(root, dir string) (flags []string, err erro
 	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w\n%s", err, output)
 	}
+	built.Store(path, true)
 	return path, nil
 }
 
