@@ -48,6 +48,9 @@ func (n *Node) openDisk(ctx context.Context) error {
 	if err := n.openMark(); err != nil {
 		return err
 	}
+	if err := n.dropPeerMarksOfStray(); err != nil {
+		return err
+	}
 	n.store = n.engine.Store()
 	debug.SetMemoryLimit(n.heapLimit())
 	return n.folder.clearSuspicion()

@@ -46,6 +46,15 @@ func (n *Node) keepPeerMarksSaved(ctx context.Context) {
 	}
 }
 
+// dropPeerMarksOfStray must come before the folder loses the map that shows it to be one. A drill gives the same
+// incarnations to other processes, so its marks would condemn this cluster's sound folders, now or at any later start.
+func (n *Node) dropPeerMarksOfStray() error {
+	if !n.isStray() {
+		return nil
+	}
+	return os.RemoveAll(n.folder.path(peerMarksFile))
+}
+
 // loadPeerMarks returns none if the file is unusable, since a mark that is lost shows nothing.
 func (n *Node) loadPeerMarks() (marks []control.PeerMark) {
 	data, err := os.ReadFile(n.folder.path(peerMarksFile))

@@ -13,3 +13,15 @@ A sound folder that moves to other controllers keeps its ID, and is no stray.
 **Cost.** None measured. A machine without marks can't tell such a folder from its own, and still halts the controllers.
 
 **Test.** `TestOneFolderOfADrillIsOneBadDisk`.
+
+## The marks that such a folder had saved
+
+Found by a tester of this fix (a model).
+
+**How it showed.** The drill was stopped with its controllers first, so its nodes saved their peers' marks. One of its folders then took a live one's place, and started first. No partition served, since the two sound folders counted as old.
+
+**Cause.** A drill gives the same incarnations to other processes. The stray set its data aside, but still told the controllers how far those had got.
+
+**Fix.** A stray deletes the marks of its peers as it starts. A disowned folder that really moves to other controllers loses them too.
+
+**Test.** `TestFolderOfADrillBringsNoMarksOfItsPeers`.

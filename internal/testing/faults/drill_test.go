@@ -9,7 +9,9 @@ import (
 	"sync"
 	"testing"
 
+	"lanternfall.example/tallow/internal/controlplane/controller"
 	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/control"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
@@ -172,6 +174,29 @@ func TestOneFolderOfADrillIsOneBadDisk(t *testing.T) {
 	t.Parallel()
 	live := runDrill(t)
 	live.takeFoldersOfDrill(live.Nodes[0])
+	live.StartAll()
+	live.awaitWhole()
+	live.expect(`"live"`, "GET", board)
+}
+
+// A drill gives its processes the same incarnations as the live cluster does, so what it has saved of their logs would condemn sound folders.
+func TestFolderOfADrillBringsNoMarksOfItsPeers(t *testing.T) {
+	t.Parallel()
+	live := runDrill(t)
+	live.takeFoldersOfDrill(live.Nodes[0])
+	var marks []control.PeerMark
+	for node := range clustermap.NodeID(3) {
+		for incarnation := range clustermap.Incarnation(16) {
+			marks = append(marks, control.PeerMark{Member: clustermap.Member{Node: node + 1, Incarnation: incarnation + 1}, Durable: 1 << 50})
+		}
+	}
+	live.must(os.WriteFile(live.Nodes[0].Dir+"/peers", controller.EncodePeerMarks(marks), 0o600))
+	live.StartAll()
+	live.awaitWhole()
+	live.expect(`"live"`, "GET", board)
+
+	live.KillAll() // the folder has a live map by now, and must not bring them up again
+	startAll(append(slices.Clone(live.Controllers), live.Nodes[0])...)
 	live.StartAll()
 	live.awaitWhole()
 	live.expect(`"live"`, "GET", board)
