@@ -8,6 +8,6 @@
 
 **Fix.** A full socket is [no sign of a client](../old-writes.md). A connection that stands still reads ahead, and an old plain write is not dispatched until there is a sign. Without the memory to look, it is refused.
 
-**Cost.** A stalled connection holds up to 64 MiB of input, within its share of the buffers. Past that, the wait or old writes of a client that has stayed get an error.
+**Cost.** A stalled connection holds up to 64 MiB of input, within its share of the buffers. Past that, the wait or old writes of a client that has stayed [get an error](bulk-load-is-refused.md).
 
 **Test.** `TestHangUpBehindUnreadInputIsNoticed`, `TestOldWriteIsGivenUpIfThereIsNoRoomToLookForItsClient` and `TestPausedGatewayStartsNoOldWriteBehindAFullSocket`.

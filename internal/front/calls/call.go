@@ -311,6 +311,9 @@ func (op *Call) conclude() {
 		then(op)
 		return
 	}
+	if op.IsDroppedUnseen() {
+		op.refuseReply(pipeline.ErrClientHidden)
+	}
 	op.traceAnswer()
 	op.count()
 	op.noteTaken()

@@ -89,6 +89,8 @@ const (
 	behindDoubt
 	// cancelled has been given to Owner.Cancel.
 	cancelled
+	// unseen has been cancelled for a client that was hidden.
+	unseen
 )
 
 // Untagged is the Tag of a command whose reply keeps its order.

@@ -14,7 +14,8 @@ import (
 // ErrClientLeft is read only by a client that has closed its side, and still waits for replies.
 const ErrClientLeft command.Error = "TRYAGAIN the client had hung up, so this command was not run"
 
-const errClientHidden command.Error = "TRYAGAIN too much input is waiting to tell whether the client has hung up, so this command was not run"
+// ErrClientHidden is for a client that may well have stayed.
+const ErrClientHidden command.Error = "TRYAGAIN too much input is waiting to tell whether the client has hung up, so this command was not run"
 
 // A presence says whether the client can still get replies.
 type presence uint8
@@ -90,7 +91,7 @@ func (p *Pipeline) HasLeft() bool { return p.client >= hungUp }
 // DropReason returns the reply of a command that is unwanted.
 func (p *Pipeline) DropReason() command.Error {
 	if p.client == hidden {
-		return errClientHidden
+		return ErrClientHidden
 	}
 	return ErrClientLeft
 }
@@ -134,11 +135,20 @@ func (p *Pipeline) drop(c *Command) {
 	case c.state == Waiting:
 		p.refuseWaiting(c, p.DropReason())
 	case c.state == Running && !c.Is(cancelled):
+		if p.client == hidden {
+			c.traits |= unseen
+		}
 		if c.traits |= cancelled; c.Is(Blocking) { // what was sent behind it counts on its reply
 			p.StopAll(c)
 		}
 		p.owner.Cancel(c)
 	}
+}
+
+// IsDroppedUnseen reports whether its refusal must be replaced by [ErrClientHidden]. Its partition does not know why it was cancelled,
+// and would blame an outage or an earlier refusal.
+func (c *Command) IsDroppedUnseen() bool {
+	return c.Is(unseen) && (c.outcome == command.Unavailable || c.outcome == command.OutOfTurn)
 }
 
 // IsAlone reports whether it is a write, or a part of one, that spans partitions. No other command is under way beside it.

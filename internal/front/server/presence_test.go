@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // manyWrites is more than a socket that is not read takes.
@@ -40,6 +42,32 @@ func TestOldWriteIsGivenUpIfThereIsNoRoomToLookForItsClient(t *testing.T) {
 	defer f.backend.hold("a")()
 	go func() { _, _ = io.WriteString(c, manyWrites) }() // it may end with the connection
 	f.eventually("the first is abandoned", func() bool { return f.backend.abandoned() == 1 })
+}
+
+func TestWriteThatIsGivenUpForAHiddenClientSaysSo(t *testing.T) {
+	t.Parallel()
+	f := start(t, variants[0], conn.Config{MaxPipeline: 1, BufferBytes: 128 << 10, PlainWriteTimeout: time.Hour}, newFakeBackend())
+	c, release := f.dial(), f.backend.hold("a")
+	defer release()
+	go func() { _, _ = io.WriteString(c, manyWrites) }() // it may end with the connection
+	f.eventually("the first is abandoned", func() bool { return f.backend.abandoned() == 1 })
+	release()
+	c.expect("-TRYAGAIN too much input is waiting")
+}
+
+func TestOpenBugBulkLoadIsRefusedInAShortStall(t *testing.T) {
+	t.Parallel()
+	f := start(t, variants[0], conn.Config{MaxPipeline: 1, BufferBytes: 128 << 10, PlainWriteTimeout: time.Hour}, newFakeBackend())
+	c := f.dial()
+	defer f.backend.hold("a")()
+	go func() { _, _ = io.WriteString(c, manyWrites) }() // it may end with the connection
+	var symptom error
+	for began := time.Now(); symptom == nil && time.Since(began) < patience; time.Sleep(10 * time.Millisecond) {
+		if f.backend.abandoned() > 0 {
+			symptom = errors.New("the write of a client that has stayed is given up, long before its timeout")
+		}
+	}
+	knownbug.Expect(t, "bulk-load-is-refused", symptom)
 }
 
 func TestOldWritesOfAClientThatStaysRunBehindAFullSocket(t *testing.T) {
