@@ -43,6 +43,8 @@ The floor is one commit and one round trip for each pop, which was also that of 
 But 0.4.0 made the pops of a slow line final, and 0.5.0 released a stack in one commit. So a slow disk now costs most: at a load of 870, where a commit seems to have taken 200 ms, a key passed 5 pops a second, and 64 without the wait for the verdict's commit.
 Each withdrawal takes a commit too. There, 1,400 workers a second that sent `BLPOP` and left at once starved the others, with or without that wait, and some of those got `TRYAGAIN`.
 
+A pipeline of 16 pops also takes more [counted work](../internal/testing/pathwork/testdata/work.txt): 2.6 times as much through a gateway, and 1.6 times at a node. That of a lone pop has grown by under 5%.
+
 **Wrong guess.** One reply and one announcement seemed to give the bound. They gave it only while some backup stayed up.
 
 **Where to go on.** A client that sent a receipt would need none of this, and a request ID is such a receipt. For plain clients, a pop with a count moves many jobs in one turn.

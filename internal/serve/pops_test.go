@@ -63,8 +63,10 @@ func TestNoPopBecomesFinalInALongLine(t *testing.T) {
 	}
 	p.r.host.pass(time.Second)
 	for i, pop := range line[:3*twophase.MostStacked] {
+		p.r.host.pass(20 * time.Millisecond) // so long a line is reviewed only that often
+		p.backup.SetSilent(false)
 		p.run(4*stepTime, func() {})
-		if !slices.Contains(p.ended, pop) || slices.Contains(p.ended, line[i+1]) || len(p.records.Locks()) < twophase.MostStacked-4 { // so long a line is not reviewed at each verdict
+		if !slices.Contains(p.ended, pop) || slices.Contains(p.ended, line[i+1]) || len(p.records.Locks()) != twophase.MostStacked {
 			t.Fatalf("after %d verdicts, %d requests have ended and %d pops are open", i, len(p.ended), len(p.records.Locks()))
 		}
 		p.deliver(pop)
