@@ -22,7 +22,7 @@ Blocks that delete after a read are logged as provisional at once, as before, an
 Neither decides an outcome, so a collision or a restart costs only time.
 
 - The primary remembers a script that has popped, until it has updated 256 times without. Its calls skip the trial.
-- A gateway or node remembers it too, and has its calls wait their turn in a pipeline. An unknown script does not wait. If it pops, its key stays locked until its reply is written. Two such pipelines can hold each other up for the second after which a primary runs a released pop.
+- A gateway or node remembers it too, and has its calls wait their turn in a pipeline. An unknown script does not wait. If it pops before its turn, it is [withdrawn and run again](bugs/new-scripts-deadlock-in-pipelines.md).
 
 Level 6 has no trials. There a script is provisional until the primary has seen it update without popping. If it then pops after all, that one pop is final.
 

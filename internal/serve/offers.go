@@ -38,6 +38,12 @@ type offer struct {
 // isOwn reports whether this node has the client's socket.
 func (o *offer) isOwn() bool { return o.PopOwner != nil && o.PopOwner.Withdraw != nil }
 
+// takeDeferral reports whether its owner could not pass the reply on yet. Its lock might then hold up the very replies that it waits for.
+func (o *offer) takeDeferral() bool {
+	owner := o.PopOwner
+	return owner != nil && (owner.IsDeferred.Swap(false) || owner.IsEarly != nil && owner.IsEarly())
+}
+
 // keepsPop is told of each request whose entry has been applied, and reports whether that must not be answered yet.
 func (a *admission) keepsPop(p pending, lock *twophase.Lock) bool {
 	r, in := a.replica, &a.replica.inflight
@@ -142,6 +148,11 @@ func (r *partition) advanceOffer(o *offer) (mustAnnounce bool) {
 		r.askOwner(o)
 	}
 	if !hasTurn || !o.isAccepted {
+		return false
+	}
+	if pop.isHeld && !o.isAnnounced && o.takeDeferral() {
+		o.arrived = r.host.now // so it returns to the end of the line
+		r.proposeVerdict(o.lock, false)
 		return false
 	}
 	switch o.isAnnounced = true; {

@@ -269,3 +269,12 @@ func TestNodesOwnPopIsReleasedInTheStepThatAppliesTheVerdictUnderIt(t *testing.T
 		t.Errorf("%d requests have ended", len(p.ended))
 	}
 }
+
+func TestPopThatIsEarlyInItsPipelineGivesWayUntilItsTurn(t *testing.T) {
+	p, one, other := newGateways()
+	early, next := one.pop("wallet", nil), other.pop("wallet", nil)
+	early.PopOwner.IsDeferred.Store(true)
+	p.r.host.pass(time.Millisecond)
+	p.expectEnded(t, next)
+	p.expectEnded(t, p.deliver(next), early)
+}

@@ -20,6 +20,8 @@ type ProvisionalPop struct {
 	MayPop bool
 	// IsAccepted is set once a node has offered its reply, so that it waits for a verdict.
 	IsAccepted bool
+	// IsEarly, unless it is nil, reports whether the reply would have to wait at the gateway for earlier ones.
+	IsEarly func() bool
 	// Impatient is set once that client can't be kept waiting. Until then, a provisional pop in doubt is asked for beyond its timeout.
 	Impatient *atomic.Bool
 
@@ -49,6 +51,8 @@ func (t *ProvisionalPop) noteAccepted() {
 	}
 }
 
+func (t *ProvisionalPop) isEarly() bool { return t != nil && t.IsEarly != nil && t.IsEarly() }
+
 func (t *ProvisionalPop) isProvisional() bool { return t != nil && t.Provisional }
 
 // isSure reports whether there is a pop, whatever its run does.
@@ -65,7 +69,9 @@ func (c *conn) accept(tag int) {
 	word := "CANCEL"
 	if r := c.owed.at(tag).request; r != nil {
 		word, r.replyOffered = "ACCEPT", true
-		r.pop.noteAccepted()
+		if r.pop.noteAccepted(); r.pop.isEarly() { // a node of release 0.5 refuses this, and goes on
+			c.ask(resp.AppendCommand(nil, "TALLOW", "DEFER", strconv.Itoa(tag)), ignoreReply)
+		}
 	}
 	c.ask(resp.AppendCommand(nil, "TALLOW", word, strconv.Itoa(tag)), ignoreReply)
 }

@@ -37,7 +37,7 @@ type openPops struct {
 }
 
 // poppers remembers the scripts that have popped lately, by their hashes. Their next calls wait their turn in a pipeline, as
-// any pop does. Other scripts don't, since that would take a commit for each. If one of those pops, its key stays locked until its reply is sent.
+// any pop does. Other scripts don't, since that would take a commit for each. If one of those pops before its turn, it is withdrawn and run again.
 type poppers [256]atomic.Uint64
 
 func (p *poppers) placeOf(script uint64) *atomic.Uint64 { return &p[script>>1%uint64(len(p))] }
@@ -79,6 +79,14 @@ func (op *Call) notePop(kind command.PopKind, alike uint64) {
 	op.Provisional = pops.count < mostProvisional || pops.repeats >= pops.count
 	op.NeedsVerdict, op.Alike, op.notes = op.Provisional, alike, op.notes|countedPop
 	pops.count, pops.repeats, pops.last, pops.alike = pops.count+1, pops.repeats+1, op.Number, alike
+}
+
+// WatchTurn returns a [call.PopOwner.IsEarly] for a routed call that needs a verdict. It is nil if the call waits its turn here.
+func (op *Call) WatchTurn() (isEarly func() bool) {
+	if op.Provisional {
+		return nil
+	}
+	return op.line.pipe.WatchTurn(&op.Command)
 }
 
 // noteTaken is told of each call that has its final reply.
@@ -168,6 +176,13 @@ func (ln *Line) offer(tag int64, accept func()) {
 	push.protocol, push.shared, pop.accept = pop.protocol, []byte(call.Offer), accept
 	ln.pipe.Interject(&push.Command, &pop.Command)
 	ln.Touch()
+}
+
+// Defer precedes a gateway's Accept, if the call with a tag has popped before its turn in a client's pipeline.
+func (ln *Line) Defer(tag int64) {
+	if op := ln.find(tag); op != nil && op.PopOwner != nil {
+		op.PopOwner.IsDeferred.Store(true)
+	}
 }
 
 // Accept takes a gateway's answer to the offer for the call with a tag.

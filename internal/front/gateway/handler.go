@@ -189,7 +189,7 @@ func (h *handler) popOf(op *conn.Call) *driver.ProvisionalPop {
 	}
 	pop, client := &driver.ProvisionalPop{Provisional: op.NeedsVerdict, MayPop: op.MayPop, Impatient: &op.Impatient}, h.client
 	if op.NeedsVerdict {
-		op.HasLocked = &pop.IsAccepted
+		op.HasLocked, pop.IsEarly = &pop.IsAccepted, op.WatchTurn()
 		op.Verdict = func(delivered bool) { client.Conclude(pop, delivered) }
 	}
 	return pop

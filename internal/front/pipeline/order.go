@@ -67,6 +67,7 @@ type order struct {
 	spreads []*Command
 	// isOneServer says that the client has no other connection for its other partitions.
 	isOneServer bool
+	turns       turns
 }
 
 // A queue is where a connection's commands to one partition wait.
@@ -298,6 +299,7 @@ func (p *Pipeline) close(c *Command) {
 	if c.state == Streaming {
 		p.streams--
 	}
+	p.turns.noteClosing(c)
 	if p.open.remove(c); c.spread != nil {
 		p.spreads = slices.DeleteFunc(p.spreads, func(other *Command) bool { return other == c })
 	}

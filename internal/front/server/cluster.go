@@ -179,6 +179,8 @@ func (h *handler) extension(op *conn.Call, parsed *command.Command) {
 		withTag(op, args[2], h.expire)
 	case subcommand == "accept" && len(args) == 3:
 		withTag(op, args[2], h.accept)
+	case subcommand == "defer" && len(args) == 3:
+		withTag(op, args[2], h.deferPop)
 	case subcommand == "urge" && len(args) == 3:
 		withTag(op, args[2], h.urge)
 	case subcommand == "time" && len(args) == 2:

@@ -20,7 +20,7 @@ func (h *handler) namePop(op *conn.Call, kind command.PopKind, id []byte) {
 		name, op.PopOwner = bytes.Clone(id), op.NewPopOwner()
 	case op.NeedsVerdict:
 		own, slot := h.server.popNames.Append(nil, requestid.Dating{Time: backend.Time()}), op.Slot
-		name, op.PopOwner = own, &call.PopOwner{Withdraw: backend.Conclude}
+		name, op.PopOwner = own, &call.PopOwner{Withdraw: backend.Conclude, IsEarly: op.WatchTurn()}
 		op.HasLocked = &op.PopOwner.HasLocked
 		op.Verdict = func(delivered bool) {
 			if delivered || op.PopName != nil { // by a confirmation the call may have been reused
@@ -33,6 +33,12 @@ func (h *handler) namePop(op *conn.Call, kind command.PopKind, id []byte) {
 	} else {
 		op.PopName = name
 	}
+}
+
+// deferPop has an earlier command, a provisional pop, withdrawn and run again.
+func (h *handler) deferPop(op *conn.Call, tag int64) {
+	h.conn.Defer(tag)
+	op.Answer(resp.AppendOK(op.Reply.Body))
 }
 
 // accept lets the reply of an earlier command, a provisional pop, be released.

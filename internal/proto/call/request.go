@@ -104,6 +104,10 @@ type PopOwner struct {
 	// Withdraw has this node, which is the owner and no longer the primary, give its verdict against the pop.
 	// answered, unless it is nil, gets the new primary's answer on the core.
 	Withdraw func(verdict twophase.Step, answered func(twophase.Outcome))
+	// IsEarly, unless it is nil, reports whether this node would have to keep the reply behind earlier ones.
+	IsEarly func() bool
+	// IsDeferred is set when a gateway says the same, by TALLOW DEFER ahead of its TALLOW ACCEPT.
+	IsDeferred atomic.Bool
 	// HasLocked is set by the core once the pop has locked its keys. One that has found nothing needs no confirmation.
 	HasLocked bool
 }

@@ -114,6 +114,7 @@
 //     the answer to its withdrawal tells, since a slot remembers the pops that it has run without their nodes (serve/strays.go).
 //   - P7: Only its run says whether a script has popped (exec/engine/conduct.go). It is logged on trial, as any write. If it pops, it
 //     is taken back and stops the log, and the primary logs it again as provisional (serve/trials.go).
+//     It has not waited its turn in its pipeline, so the primary withdraws it and runs it again until that has come (front/pipeline/turns.go).
 //
 // # Convoys
 //

@@ -234,6 +234,52 @@ func TestScriptsThatPopAndPushToABusyUndeclaredKeyKeepMoving(t *testing.T) {
 	running.Wait()
 }
 
+// Nobody knows that the script pops, so each worker's calls all start at once, and lock lists for which the others' first calls wait.
+func TestPipelinesOfANewScriptDoNotLoseJobsToEachOther(t *testing.T) {
+	r := startQueueRig(t)
+	const workers, lists, patience = 12, 4, 1200 * time.Millisecond
+	for _, door := range []*process{r.Gateway, r.Primary("q")} {
+		var keys []string
+		for i := 0; len(keys) < lists; i++ {
+			if key := fmt.Sprint(door.Name, i); door == r.Gateway || r.Primary(key) == door || i > 100 {
+				keys = append(keys, key)
+				r.expect(fmt.Sprint(":", workers), append([]any{"RPUSH", key}, slices.Repeat([]any{"job"}, workers)...)...)
+			}
+		}
+		var pipelines [workers][]byte
+		var sockets [workers]*worker
+		for i := range workers {
+			for j := range lists {
+				pipelines[i] = resp.AppendCommand(pipelines[i], "EVAL", "return redis.call('lpop', KEYS[1]) --"+door.Name, "1", keys[(i+j)%lists])
+			}
+			sockets[i] = r.startWorker(door)
+		}
+		door.Pause()
+		for i, w := range sockets {
+			_, _ = w.Write(pipelines[i])
+		}
+		door.Resume()
+		time.Sleep(patience) // longer than a primary waits for a verdict
+		for _, w := range sockets {
+			_ = w.Conn.(*net.TCPConn).CloseWrite()
+		}
+		found := 0
+		for _, w := range sockets {
+			replies, _ := io.ReadAll(w)
+			found += strings.Count(string(replies), "\njob\r")
+		}
+		for _, key := range keys {
+			left, err := r.client.Do(t.Context(), "LRANGE", key, 0, -1)
+			if found += strings.Count(string(left), "\njob\r"); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if found != workers*lists {
+			t.Errorf("at %s, %d of %d jobs were received or remain", door.Name, found, workers*lists)
+		}
+	}
+}
+
 // At every stage of such a block, a gateway's client closes its sending side, or the Go client's context ends.
 func TestPopAcrossSlotsDoesNotEndInDoubt(t *testing.T) {
 	r := startQueueRig(t)
