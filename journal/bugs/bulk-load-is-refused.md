@@ -13,3 +13,4 @@ Pipelines of 10 MB passed, 16 at a time. No refused write runs.
 **What is fixed.** The first refusal blamed something else: `CLUSTERDOWN the partition has no working primary`, `CLUSTERDOWN the gateway cannot use the cluster`, or an earlier refusal that had never been. A command that is cancelled for a hidden client now gets `TRYAGAIN too much input is waiting`. One in doubt keeps its `UNKNOWN`.
 
 **Test.** `TestOpenBugBulkLoadIsRefusedInAShortStall`, and `TestWriteThatIsGivenUpForAHiddenClientSaysSo`.
+Three tests of reading ahead met this bug when their process was paused for a second. They now send their bulk only once their first write has run.

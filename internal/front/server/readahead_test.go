@@ -10,6 +10,7 @@ import (
 
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 var (
@@ -22,11 +23,23 @@ func echoes(mebibytes int) []string {
 	return slices.Repeat([]string{"ECHO " + echoed}, mebibytes<<20/len(echoed))
 }
 
+// sendBehindAWrite sends "SET b 1" and some commands as one pipeline, and reads nothing. Only their first byte comes before that write
+// has run. If the host stalled with all of them behind it, they would hide a hang-up, and it would be refused.
+func (f *fixture) sendBehindAWrite(c *testClient, commands []string) {
+	var wire []byte
+	for _, line := range commands {
+		wire = resp.AppendCommand(wire, strings.Fields(line)...)
+	}
+	c.sendRaw("SET b 1\r\n" + string(wire[:1]))
+	f.eventually("the write has run", func() bool { return f.Stats().Writes.Count == 1 })
+	c.sendRaw(string(wire[1:]))
+}
+
 func TestPipelineWithMoreRepliesThanMayWaitIsServed(t *testing.T) {
 	t.Parallel()
 	f := start(t, variants[0], conn.Config{BufferBytes: 1 << 30}, newFakeBackend())
 	c, commands := f.dial(), echoes(120)
-	c.send(slices.Concat([]string{"SET b 1"}, commands, []string{"SET b 2"})...)
+	f.sendBehindAWrite(c, append(commands, "SET b 2"))
 	c.expect("+OK")
 	for range commands {
 		if got := c.read().Text(); got != echoed {
@@ -62,7 +75,7 @@ func TestRestOfAPipelineThatFindsNoRoomIsRefused(t *testing.T) {
 			f := start(t, v, conn.Config{BufferBytes: budget}, newFakeBackend())
 			c, tail := f.dial(), slices.Repeat([]string{"SET b 2"}, 100_000)
 			commands := slices.Concat(echoes(48), tail)
-			c.send(slices.Concat([]string{"SET b 1"}, commands)...)
+			f.sendBehindAWrite(c, commands)
 			if held := f.Stats().BufferedBytes; held > budget {
 				t.Errorf("%d bytes are held", held)
 			}
@@ -80,7 +93,7 @@ func TestSettingsThatOverflowStayRefused(t *testing.T) {
 	t.Parallel()
 	f := start(t, variants[0], conn.Config{BufferBytes: 4 << 20}, newFakeBackend())
 	c, commands := f.dial(), slices.Concat(echoes(48), []string{"MULTI", "EXEC", "SELECT 1", "MULTI"}, echoes(48))
-	c.send(slices.Concat([]string{"SET b 1"}, commands)...)
+	f.sendBehindAWrite(c, commands)
 	c.expect("+OK")
 	for range commands {
 		c.read()
