@@ -10,7 +10,7 @@ Pipelines of 10 MB passed, 16 at a time. No refused write runs.
 
 **What would fix it.** Its old writes could be held, and not cancelled, until the reply of a logged one is a sign or the timeout comes. A gateway's lease is for a whole link, so it would have to withdraw them and send them again. And a connection with nothing in the log would still get no sign.
 
-**What is fixed.** The first refusal blamed something else: `CLUSTERDOWN the partition has no working primary`, `CLUSTERDOWN the gateway cannot use the cluster`, or an earlier refusal that had never been. A command that is cancelled for a hidden client now gets `TRYAGAIN too much input is waiting`. One in doubt keeps its `UNKNOWN`.
+**What is fixed.** The first refusal blamed something else: `CLUSTERDOWN the partition has no working primary`, `CLUSTERDOWN the gateway cannot use the cluster`, or an earlier refusal that had never been. A command that is cancelled for a hidden client now gets `TRYAGAIN too much input is waiting`. One in doubt keeps its `UNKNOWN`. At a gateway, the first refusal of a stream of writes can still blame an earlier one. The likely cause is that the driver gives up what follows a cancelled write, which then commits after all.
 
 **Test.** `TestOpenBugBulkLoadIsRefusedInAShortStall`, and `TestWriteThatIsGivenUpForAHiddenClientSaysSo`.
 Three tests of reading ahead met this bug when their process was paused for a second. They now send their bulk only once their first write has run.
