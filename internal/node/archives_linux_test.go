@@ -43,6 +43,7 @@ func TestTickGivesUpTheArchivesLogBeforeWritesAreRefused(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = n.engine.Close() })
+		n.store = n.engine.Store()
 		n.host = serve.New(serve.Config{Tuning: serve.DefaultTuning(), Ports: serve.Ports{Log: n.log}})
 		m := &clustermap.Map{Version: 1}
 		n.host.SetMap(m)

@@ -78,7 +78,7 @@ func (n *Node) storeOptions() records.Options {
 	return records.Options{
 		Dir: n.folder.path(storeDir), FS: n.files(), Memory: n.budget.store, SortedSetsLike: n.budget.boards, OpenFiles: n.config.OpenFiles.Store, Post: n.Post,
 		DiskReserve: n.config.DiskReserve, OtherwiseFull: func() bool { return log.Stats().DiskFull },
-		ComingBytes: func() int64 { return 2 * log.Stats().PendingBytes }, // in the log, and then in the store
+		ComingBytes: func() int64 { return 2*log.Stats().PendingBytes + n.unstored.Load() }, // in the log, and then in the store
 		Owner:       n.folder.owner(), Reached: records.Stamp(log.NotedStore()), OnFlush: n.noteFlush, Verify: n.folder.Suspect,
 		OnScarce: func(belowReserve, short bool) { log.SetFrugal(logMustGiveWay(n.Map(), belowReserve, short)) },
 		Preload:  true,
@@ -87,6 +87,13 @@ func (n *Node) storeOptions() records.Options {
 			select {} // the store must not go on, and the process is about to exit
 		},
 	}
+}
+
+// noteUnstored counts the writes that the disk's budget can't see: those in the store's open layers, and those not yet applied.
+// Those in memory also stand for what other primaries have yet to send.
+func (n *Node) noteUnstored() {
+	inMemory, spilled := n.host.UnappliedBytes()
+	n.unstored.Store(n.store.OpenBytes() + clustermap.LeastCopies*inMemory + spilled)
 }
 
 // logMustGiveWay reports whether the log should give up what it keeps for replicas that lag. Clients are refused before

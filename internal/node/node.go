@@ -71,6 +71,7 @@ type Node struct {
 	clusterMap atomic.Pointer[clustermap.Map]
 	updatedAt  atomic.Pointer[time.Time]          // when the controllers last spoke
 	peerMarks  atomic.Pointer[[]control.PeerMark] // as of the last report, for an offer
+	unstored   atomic.Int64                       // as of the last tick; see noteUnstored
 
 	allLinks  atomic.Pointer[[]*link] // for use off the core
 	timeSet   chan struct{}           // says that the Host has taken up a new epoch of the time

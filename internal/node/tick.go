@@ -65,6 +65,7 @@ func (n *Node) tick() {
 	n.host.SetUnreached(n.server.Unreached())
 	n.tickHost(n.diskIsHung())
 	n.host.SetCramped(n.diskIsCramped())
+	n.noteUnstored()
 	n.host.TellCapacity(n.engine.Capacity())
 	n.engine.SetClockLead(n.host.ClockLead())
 	n.knowsTime.Store(n.host.Now() != 0)

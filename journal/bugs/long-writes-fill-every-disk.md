@@ -15,3 +15,21 @@ Found by a tester of the log (a model).
 **Cost.** A value of 30 MB needs 180 MB free, the reserve included, and each primary takes long writes at a sixth of the free space a second. Short writes pay one comparison. The factor of three is an average: if many primaries all write to partitions that share one nearly full backup, that one can still run out.
 
 **Tests.** `TestLongWritesAreAdmittedOnlyAsTheyFit`, `TestLogLeavesTheLastOfADisk` and `TestStartOnAFullDiskGivesUpSpareFiles`. On real disks, floods of 100 KB, 2 MB and 30 MB values each left over 135 MiB free.
+
+## A flood of pipelines
+
+Found by a tester of this fix (a model).
+
+**How it showed.** With disks of 600 MiB, 150 connections each pipelined 200 values of 16 KB. All three nodes exited for want of space, and again at each start. Values of 17 KB did the same, as did release 0.5. A flood of 400 KB values stopped a node whose disk alone was small.
+
+**Cause.** The budget saw a write while the log had yet to sync it, and again once the store had cut its layer. In between it counted for nothing. An overloaded replica can have hundreds of megabytes that it has logged and not applied, and the open layers hold up to 64 MiB.
+
+**Fix.** At each tick, a node takes both off its free space. Unapplied entries that have left memory are counted by their mean size. Those in memory count three times, for what other primaries have yet to send.
+
+**Wrong guess.** Charging every write of over 1 KiB as a long one changed nothing.
+
+**Cost.** Under such a flood, a nearly full disk refuses writes earlier, until the backlog has been applied. No write pays for it.
+
+**What is left.** This made the failure rarer, and did not end it. On a very busy machine, the flood of 16 KB values stopped nodes in every run before, and still does in some. A backup can't know what its primaries have admitted and not sent, and a small disk's reserve is only 32 MiB. The floor may also count too little: the end of a flush is taken to cover the memtable that was still open when it began. No test shows this every time, since it takes a store that lags by seconds.
+
+**Tests.** `TestWritesInOpenLayersAreCountedAgainstTheDisk` and `TestEntriesThatLeaveMemoryStillCountAsUnapplied`.

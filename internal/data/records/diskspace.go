@@ -28,6 +28,16 @@ func (d *disk) DiskSpace() (growth, spare int64) { return d.space.Left() }
 // WrittenBytes counts the changes in memory that have been sent on their way to the disk.
 func (d *disk) WrittenBytes() int64 { return d.space.Cut() }
 
+// OpenBytes counts those that have not been sent yet. Call it on the core.
+func (s *Store) OpenBytes() (bytes int64) {
+	for i := range s.writeback.stripes {
+		if open := s.writeback.stripes[i].open; open != nil {
+			bytes += int64(len(open.arena))
+		}
+	}
+	return bytes
+}
+
 // watchDiskSpace runs until the store closes.
 func (s *Store) watchDiskSpace() {
 	for untilClosed(s.disk, time.After(s.space.Interval())) {

@@ -81,6 +81,7 @@ type Host struct {
 	holdingsAt   time.Duration // and a standby's holdings
 
 	tailBytes     int
+	spills        map[*Replica]*spill
 	recentBytes   int
 	tickets       uint64                 // see NextTicket
 	incoming      [prefetchBatch]message // working memory of Receive

@@ -156,6 +156,9 @@ func (r *Replica) trimTail() {
 		if e.Seq > r.synced || e.Seq > r.applied && fits {
 			break
 		}
+		if e.Seq > r.applied {
+			r.noteSpilled(e)
+		}
 		r.countTail(-e.Size())
 		r.keepRecent(r.tail.Pop())
 	}

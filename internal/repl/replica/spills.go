@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"lanternfall.example/tallow/internal/proto/clustermap"
+	"lanternfall.example/tallow/internal/proto/replog"
+)
+
+// A spill has the entries of a partition that have left memory before they were applied.
+type spill struct {
+	entries, bytes int64
+	last           clustermap.Seq
+}
+
+func (r *Replica) noteSpilled(e *replog.Entry) {
+	h := r.host
+	s := h.spills[r]
+	if s == nil {
+		if s = new(spill); h.spills == nil {
+			h.spills = map[*Replica]*spill{}
+		}
+		h.spills[r] = s
+	}
+	s.entries, s.bytes, s.last = s.entries+1, s.bytes+int64(e.Size()), e.Seq
+}
+
+// UnappliedBytes returns the size of the entries that are in memory, and about that of those which are only in the log.
+func (h *Host) UnappliedBytes() (inMemory, spilled int64) {
+	for r, s := range h.spills {
+		last := min(s.last, r.End().Seq)
+		if last <= r.applied || h.replicas[r.id] != r {
+			delete(h.spills, r)
+			continue
+		}
+		left := min(int64(last-r.applied), s.entries)
+		s.entries, s.bytes = left, s.bytes-(s.entries-left)*(s.bytes/s.entries)
+		spilled += s.bytes
+	}
+	return int64(h.tailBytes), spilled
+}
