@@ -118,7 +118,7 @@ func (op *Call) SetProtocol(protocol resp.Protocol) { op.protocol = protocol }
 func (op *Call) NoteInvalid() { op.notes |= invalid }
 
 func (ln *Line) takeCall() *Call {
-	op := ln.worker.calls.get()
+	op := ln.worker.calls.Get()
 	op.Owner, op.line, op.worker = op, ln, ln.worker
 	ln.calls++
 	return op
@@ -374,7 +374,7 @@ func (op *Call) Release() {
 	}
 	*op = Call{}
 	op.Payload, op.Reply.Body = payload, body
-	ln.worker.calls.put(op)
+	ln.worker.calls.Put(op)
 }
 
 func (op *Call) isError() bool { return !op.rendered && resp.IsError(op.Reply.Body) }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/prefetch"
+	"lanternfall.example/tallow/internal/base/reuse"
 	"lanternfall.example/tallow/internal/base/stages"
 	"lanternfall.example/tallow/internal/front/pacing"
 	"lanternfall.example/tallow/internal/front/stats"
@@ -47,7 +48,7 @@ type Worker struct {
 	sampler stages.Sampler
 	ended   []*stages.Trace
 
-	calls   callPool
+	calls   reuse.Pool[Call]
 	payload []byte
 	output  []byte
 	// maxScratch is the largest payload or output buffer worth keeping.
@@ -57,7 +58,7 @@ type Worker struct {
 // NewWorker returns the worker of a thread. If that may run several, sharedBy says how many pairs of them.
 func NewWorker(host *Host, thread transport.Thread, counters *stats.Shard, sharedBy int) *Worker {
 	w := &Worker{host: host, counters: counters, loop: thread.Loop, maxScratch: thread.ScratchBytes, mailbox: mailbox{wake: thread.Wake}}
-	w.allowNaps, w.calls.keep = thread.AllowNaps, w.maxScratch/(2*maxPooledBytes)
+	w.allowNaps, w.calls = thread.AllowNaps, reuse.Pool[Call]{Keep: w.maxScratch / (2 * maxPooledBytes), Shared: &sharedCalls}
 	w.pacer.Init(&w.now, sharedBy, thread.Wake)
 	if w.loop != nil {
 		w.readClock()
@@ -223,3 +224,5 @@ func (w *Worker) beat() {
 	w.lookedAt, w.beatAt = w.beatAt, w.now
 	w.After(heartbeat, w.beat)
 }
+
+var sharedCalls = sync.Pool{New: func() any { return new(Call) }}
