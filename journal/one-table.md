@@ -19,3 +19,7 @@
 - It does so once for each connection and slot, until another edge opens. Some NATs show each node another address, and such a client would otherwise go round for ever.
 
 **Where tables still differ.** They do for the moment in which a new map spreads, and at an edge that is cut off from its primary, which shows no edges. Without controllers, each node also leaves out the edges that do not answer it.
+
+## Second reader
+
+The test of an even spread is weaker than the one that it replaced, and has to be. That one held 24 hosts on 24 edges within a tenth of their share, and this rule does so only with about a thousand hosts for each edge. The check that an edge passes on the clients that it already has, once more edges open, had been dropped, and is back.

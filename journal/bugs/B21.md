@@ -25,3 +25,8 @@ A tester of the record (a model) showed that cost on real processes: a fresh cli
 | Allow one walk for each fetch of the slots | The fetch and the walk go to different nodes, and any client's fetch would count |
 | The node that has had slots longest answers for all | After a rolling restart, a stale client lacks just that node, and gets no key at all |
 | Nodes compare how many walks of a host they have served, which would also narrow [F2](F2.md) | Two clients' counts cancel, and a node that has died has no count |
+
+## Second reader
+
+**The conclusion holds, but two tables do not prove it.** For those two, node 1 could answer for every key and the others for none. The proof needs the tables of a rolling restart: all three nodes, and each pair of them. A node's answer can't depend on the table, and a walk of all three must give what a walk without that node gives. So each node's answer is empty, which is wrong.
+That is so for `KEYS` and `DBSIZE`. `SCAN` may repeat keys, so for it an exact rule exists, and only its cost speaks against it: every node covers the whole cluster.

@@ -17,6 +17,21 @@
 
 **Test.** `TestShardSubscriberIsDisconnectedWhenItsSlotLeaves`.
 
+## The first fix sent ioredis to a third node
+
+**Found by** a tester of the fixes (a model). Five ioredis clients went through 16 moves and changes of edges, and 48 of their 80 messages came two to four times.
+
+**Cause.** While a partition is sealed it has no leader, and the table names its first backup. The old primary disconnected its subscribers at that map. ioredis fetched the slots at once, and reached the backup after that had been dropped from the table again, so nothing ended its subscription there.
+
+**Fix.** A node keeps the subscribers of a partition that is changing hands until it serves again. By then its next primary has been in the map for one step. In the same run no message came twice.
+
+**Cost.** A client that fetches the slots for another reason during those steps can hear messages twice until they end.
+
+**Test.** `TestShardSubscriberStaysUntilItsPartitionServesAgain`.
+
+The fix as a whole also makes [other libraries miss messages](shard-subscribers-miss-a-move.md).
+
 ## Still open
 
 A client whose slots are out of date as it subscribes does so at the old node, which can't tell it from one that has chosen any node. ioredis then hears each message twice from its next fetch of the slots. `TestOpenBugShardSubscriberWithOldSlotsIsKept` shows it.
+It takes no more than a fetch in the midst of a failover, such as the one that follows the death of the old primary, or at a node whose map is late. After four kills of the primary, 2 of 20 subscribers heard a message twice.

@@ -18,3 +18,7 @@ An edge can't tell whether its client also asks the primary. If it does, a scan 
 ## Why `KEYS` still fails
 
 Now that a host has one table, the edge could answer and the primary stay empty. But three clients of one host send the same bytes: one with fresh slots that asks only the edge, one with old slots that asks only the primary, and one that asks both. If the first two get the keys, the third gets them twice. So one of the three gets too few keys, too many, or an error, and only the error is no wrong answer. `TestOpenBugKeysOfAHotSlotFailsAtItsEdge` shows it.
+
+## Second reader
+
+The argument holds while the primary has one port for all tables. [A port for each assignment](F2.md#second-reader) would tell its client with old slots from the one that asks both. No cheaper exact rule was found.

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/proto/topology"
 )
 
 // openEdges gives the slots of some keys their edges, which are nodes from 3 to 9.
@@ -73,13 +72,13 @@ func TestEveryConnectionOfAHostHasOneEdgeForAPartition(t *testing.T) {
 
 func TestHostsAreSpreadEvenlyOverTheEdges(t *testing.T) {
 	const hosts, edges = 24_000, 24
-	var open []clustermap.NodeID
+	var hot hotPartition
 	for edge := range clustermap.NodeID(edges) {
-		open = append(open, edge+1)
+		hot.open = append(hot.open, edge+1)
 	}
 	counts := map[clustermap.NodeID]int{}
 	for i := range hosts {
-		counts[topology.RankEdges(open, topology.LotOf(fmt.Sprintf("10.0.%d.%d", i/250, i%250)))[0]]++
+		counts[hot.edgeOf(fmt.Sprintf("10.0.%d.%d", i/250, i%250))]++
 	}
 	for edge, count := range counts {
 		if fair := hosts / edges; count > fair+fair/10 {

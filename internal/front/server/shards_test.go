@@ -2,6 +2,8 @@ package server
 
 import (
 	"errors"
+	"io"
+	"slices"
 	"testing"
 
 	"lanternfall.example/tallow/internal/front/conn"
@@ -39,6 +41,44 @@ func TestShardSubscriberIsDisconnectedWhenItsSlotLeaves(t *testing.T) {
 			ordinary.converse("PING", `*["pong"`)
 		})
 	}
+}
+
+// ioredis fetches the slots as soon as it is disconnected, and must find the partition's next primary in them.
+func TestShardSubscriberStaysUntilItsPartitionServesAgain(t *testing.T) {
+	f := start(t, variants[0], conn.Config{Relay: pubsub.NewRelay(t.Context(), newsOnly{t.Context()})}, newFakeBackend())
+	f.backend.lead("news", true)
+	f.NoteMap(nil, f.backend.Map())
+	c := f.dial()
+	c.converse("SSUBSCRIBE news", `*["ssubscribe"`)
+	f.backend.lead("news", false)
+	moved := f.backend.Map()
+	for _, phase := range []clustermap.Phase{clustermap.Sealing, clustermap.Levelling} {
+		layout, partition := *moved, *moved.Partitions[partitionOf("news")]
+		layout.Partitions, partition.Phase = slices.Clone(moved.Partitions), phase
+		layout.Partitions[partition.ID] = &partition
+		f.backend.layout.Store(&layout)
+		f.NoteMap(nil, &layout)
+		c.converse("PING", `*["pong"`, "PING", `*["pong"`)
+	}
+	f.backend.layout.Store(moved)
+	f.NoteMap(nil, moved)
+	c.expectEnd()
+}
+
+// Most libraries would keep their connection, and miss nothing.
+func TestOpenBugShardSubscriptionDoesNotOutlastAMove(t *testing.T) {
+	f := start(t, variants[0], conn.Config{Relay: pubsub.NewRelay(t.Context(), newsOnly{t.Context()})}, newFakeBackend())
+	f.backend.lead("news", true)
+	f.NoteMap(nil, f.backend.Map())
+	c := f.dial()
+	c.converse("SSUBSCRIBE news", `*["ssubscribe"`)
+	f.backend.lead("news", false)
+	f.NoteMap(nil, f.backend.Map())
+	var symptom error
+	if _, err := c.reader.ReadValue(); errors.Is(err, io.EOF) {
+		symptom = errors.New("the node has closed the subscriber's connection")
+	}
+	knownbug.Expect(t, "shard-subscribers-miss-a-move", symptom)
 }
 
 // Its library will subscribe at the slot's node too, once it has fetched the slots again.

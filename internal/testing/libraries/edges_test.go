@@ -302,7 +302,23 @@ func TestAllNodesShowAHostOneEdgeAndHostsUseThemAll(t *testing.T) {
 	if _, err := cluster.Run("hot", hotKey, "--edges", "4"); err == nil || !strings.Contains(err.Error(), "start more nodes") {
 		t.Errorf("more edges than nodes gave %v", err)
 	}
+	cluster.MustRun("hot", hotKey, "--edges", "1")
+	var early []*redis.Conn
+	only := openEdges(t, cluster)[0]
+	for host := range byte(hosts) {
+		conn := fromHost(t, host+1, only)
+		_ = conn.ZCard(t.Context(), hotKey).Err() // which gives the connection an edge to keep
+		early = append(early, conn)
+	}
 	cluster.MustRun("hot", hotKey, "--edges", "3")
+	testcluster.Eventually(t, func() error {
+		if !slices.ContainsFunc(early, func(conn *redis.Conn) bool {
+			return redis.HasErrorPrefix(conn.ZCard(t.Context(), hotKey).Err(), "MOVED")
+		}) {
+			return errors.New("no client of the only edge is sent to those that have opened since")
+		}
+		return nil
+	})
 	// A starved node may lose its place meanwhile, so the count is made again until one meets no change.
 	testcluster.Eventually(t, func() error {
 		used := map[string]bool{}
