@@ -10,6 +10,6 @@
 
 **Cost.** Such a source is copied whole. So is one whose successor has since handed over to a third cluster, since the note is then of another cluster's map.
 
-**Test.** `TestAnOldSourceOnOldFoldersDropsEverything`.
+**Tests.** `TestAnOldSourceOnOldFoldersDropsEverything` and `TestAnOldSourceDropsEverythingAfterAFurtherSwitch`.
 
 **What is left.** A promotion below level 7 has no such note.

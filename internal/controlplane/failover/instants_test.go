@@ -219,6 +219,19 @@ func TestAnOldSourceOnOldFoldersDropsEverything(t *testing.T) {
 	}
 }
 
+// The last promotion has noted another cluster's map, so nothing shows that the old source has not gone back.
+func TestAnOldSourceDropsEverythingAfterAFurtherSwitch(t *testing.T) {
+	source, successor := newPair(t)
+	successor.catchUp(source, 5)
+	successor.expectRole(successor.orderTwice(successor.promoteOrder(0)), clustermap.Promoting)
+	successor.skipPromotion()
+	next := newStandby(t, 3, successor)
+	next.expectRole(next.orderTwice(successor.handOver(next, 7)), clustermap.Promoting)
+	source.expectRole(source.orderTwice(next.notice(0)), clustermap.Replaced)
+	source.followAtALoss(next, "every write that it took after")
+	source.expectDiscarded(0, 1)
+}
+
 func TestAnOldSourceKeepsAGenerationFromBeforeThePromotion(t *testing.T) {
 	source, successor := newPair(t)
 	source.raiseGeneration()
