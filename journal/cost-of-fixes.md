@@ -155,3 +155,25 @@ Four more turns of the kill and the move, after a finale of only 2 s, did not sh
 | `LPUSH`, in pipelines of 16 | 134, 162 | 115, 152 |
 
 Three earlier turns, with eadf4238, had pipelined `GET` at 251 to 293 against 272 to 345, and `LPUSH` at 122 to 129 against 130 to 148. So pipelined pushes have probably lost a tenth. A profile showed no single cause.
+
+## The first fixes after 0.5.0
+
+`scripts/waits.sh finale`, with the generator of 0.5.0, in five alternating turns on a machine of 32 cores that ran nothing else. These are an update's waits in ms. Every score was exact.
+
+| turn | 0c1cd5c5, p50 / p99 | af6d727f |
+| --- | --- | --- |
+| 1 | 0.82 / 2.80 | 0.91 / 2.86 |
+| 2 | 0.85 / 2.08 | 0.86 / 2.21 |
+| 3, while the host withheld CPU | 1.23 / 6.24 | 1.04 / 5.12 |
+| 4 | 0.90 / 2.62 | 0.94 / 2.91 |
+| 5 | 0.80 / 2.11 | 0.94 / 2.83 |
+
+The median p99 rose by 9%, which is within the old build's range, but the new one was slower in all four quiet turns. The stage "connection" typically took 31 to 35 µs, against 27 to 31, and the counted work of everyday commands has grown by 2 to 5%. No single fix was timed by itself.
+
+Three features have lost over half their rate, and want a cheaper exact design. They were timed only on a busy machine.
+
+| feature | page |
+| --- | --- |
+| Pops without a request ID from one key, and so BullMQ | [One pop at a time](pops-one-at-a-time.md#cost) |
+| Matches that read and then write a key, or that feed idle workers | [Lone shares](lone-shares.md) |
+| Scripts and `ZADD`s that feed idle workers | The same |
