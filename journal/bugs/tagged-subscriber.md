@@ -6,8 +6,8 @@
 
 **Cause.** A subscriber's messages are placed by the next reply in order, and a tagged connection has none. `SUBSCRIBE` was refused after `TAGGED`, but not the reverse.
 
-**Fix.** A check for nil would have left open blocks, watches and commands under way to meet a change of mode. So only a connection that has sent nothing but its greeting may choose a mode (`front/conn/greeting.go`). That replaces the rule that `TALLOW EDGE` precedes the first write.
+**Fix.** A check for nil would have left open blocks, watches and commands under way to meet a change of mode. So a connection may choose a mode only in its greeting, or while it has none of those and has never subscribed (`front/conn/greeting.go`). The first fix allowed only the greeting, which refused programs that had worked.
 
 **Cost.** One test of a flag for each command.
 
-**Tests.** `TestOnlyAGreetingChangesTheMode`, and `TestNoSequenceOfCommandsEndsAServer`, which sends random sequences to real nodes and a gateway. 30,000 of them found nothing more.
+**Tests.** `TestOnlyAGreetingOrAnIdleConnectionChangesTheMode`, and `TestNoSequenceOfCommandsEndsAServer`, which sends random sequences to real nodes and a gateway. 30,000 of them found nothing more.

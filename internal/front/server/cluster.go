@@ -80,7 +80,7 @@ func (h *handler) role() topology.Role {
 
 // extension answers TALLOW, which extends RESP for Tallow's own client, gateway and adapters.
 // A subcommand replies OK unless stated. Package conn handles PIPELINE, AFTER and FROM.
-// TAGGED, RUNS, CONCURRENT, PIECES, EDGE and RELAY change the connection's mode, which only its greeting may do.
+// TAGGED, RUNS, CONCURRENT, PIECES, EDGE and RELAY change the connection's mode, in its greeting or while it is idle.
 //
 // Order:
 //
@@ -143,8 +143,8 @@ func (h *handler) role() topology.Role {
 func (h *handler) extension(op *conn.Call, parsed *command.Command) {
 	args := parsed.Args
 	switch subcommand := session.Subcommand(args); {
-	case conn.IsMode(subcommand) && h.conn.HasBegun():
-		op.Refuse("ERR TALLOW " + strings.ToUpper(subcommand) + " must come before a connection's first command, other than those of logging in")
+	case conn.IsMode(subcommand) && !h.conn.MayChangeMode(op):
+		op.Refuse("ERR TALLOW " + strings.ToUpper(subcommand) + " needs a connection that has never subscribed, and has no watch, block or unanswered command")
 	case subcommand == "tagged" && len(args) == 2:
 		h.conn.TagReplies()
 		op.Answer(resp.AppendOK(op.Reply.Body))

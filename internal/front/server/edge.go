@@ -49,6 +49,8 @@ func (h *handler) becomeEdge(op *conn.Call) {
 		op.Refuse(errNoMap)
 	case h.server.currentMap().Level < clustermap.Level6:
 		op.Refuse("ERR edges need feature level 6")
+	case h.conn.HasWritten():
+		op.Refuse("ERR TALLOW EDGE must come before a connection's first write")
 	default:
 		h.startRelaying().all = true
 		op.Answer(resp.AppendOK(op.Reply.Body))
