@@ -54,8 +54,9 @@ func TestOlderReleasesAreRefusedAndChangeNothing(t *testing.T) {
 		restartAs(cluster, p.Binary, p) // so that a controller has surely stored the level
 		p.Kill()
 		before := fingerprint(t, p.Dir)
+		env := slices.DeleteFunc(slices.Clone(p.Env), func(setting string) bool { return strings.HasPrefix(setting, "TALLOW_MARKS_") }) // release 0.2 has none
 		for _, old := range programs {
-			expectRefusal(t, "has format 4", old, p.Env, p.Args...)
+			expectRefusal(t, "has format 4", old, env, p.Args...)
 		}
 		if !maps.Equal(before, fingerprint(t, p.Dir)) {
 			t.Errorf("the folder of %s was changed", p.Name)
