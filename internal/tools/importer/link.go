@@ -192,7 +192,9 @@ func (s *shard) redial(ctx context.Context, history string, offset int64) (*link
 				s.history.Store(&l.history)
 			}
 			return l, nil
-		case ctx.Err() != nil || time.Now().After(deadline):
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case time.Now().After(deadline):
 			return nil, fmt.Errorf("the link has been down for %s: %s", linkPatience, err.Error())
 		}
 	}

@@ -1,8 +1,12 @@
 package importer
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/testing/testcluster/sample"
@@ -21,5 +25,19 @@ func TestASecondSnapshotOutdatesAllNotesOnKeys(t *testing.T) {
 	}
 	if s.isStale("revived") || s.isStale("sorted") {
 		t.Errorf("the notes %v and %v are left", s.gone, s.doubted)
+	}
+}
+
+// The end of an import closes its link, which the reader may notice before its own context has ended.
+func TestARedialThatIsCancelledIsNoOutage(t *testing.T) {
+	t.Parallel()
+	server := redis.NewClient(&redis.Options{Addr: testcluster.Address(t)})
+	defer server.Close()
+	s := &shard{importer: &importer{source: &source{UniversalClient: server, masters: []*redis.Client{server}}}}
+	s.history.Store(new("a history"))
+	stop, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := s.redial(stop, "", 0); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
 	}
 }
