@@ -255,3 +255,8 @@ The median at the full rate was 61 ms on the last cluster, whose echo took 5.9. 
    Draining it and one like it ended the refusals within a minute. [Weights for edges](busy-edges.md#not-built-leaving-an-edge-that-is-behind) would do that unasked. We also weighed closing an edge that has to fill again, but by then its clients have waited 30 s.
 2. **The primary has no slack.** With one of its eight cores withheld, it served about 310,000 a second. We infer that its one core for the board was among those that waited.
 3. Comparing the board took 200 to 480 s, since each shard replays the whole schedule.
+
+## The event with the Go client, before the work on edges and the core
+
+**The question.** All stock clients of one host now use one edge, so 32 generators must use the Go client to spread over 32 edges. What are an update's waits then, and on what do a real edge and the primary spend their CPU?
+One machine has neither the cores for 32 copies of the board nor a cost for packets. The layout is the last one's, and the runs are short.
