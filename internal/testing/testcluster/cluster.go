@@ -5,7 +5,7 @@
 //	cluster.Primary("season:7").Kill()
 //
 // Everything is killed when the test ends. A process that crashes fails the
-// test, and a failed test prints the end of every log.
+// test, and a failed test prints the end of the logs and keeps them in a folder.
 package testcluster
 
 import (
@@ -20,8 +20,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-
-	"lanternfall.example/tallow/internal/sys/child"
 )
 
 // Options shape a cluster. The zero value is a small one without a gateway.
@@ -288,8 +286,6 @@ func (c *Cluster) finish() {
 		p.finish()
 	}
 	if c.t.Failed() {
-		for _, p := range c.all {
-			c.t.Logf("log of %s:\n%s", p.Name, child.Tail(p.logPath, tailLines))
-		}
+		c.reportLogs()
 	}
 }

@@ -15,8 +15,6 @@ import (
 	"lanternfall.example/tallow/internal/sys/child"
 )
 
-const tailLines = 60
-
 // patientSettings has, for each subcommand, what gives a plain write the time of any other request. A test's own settings override it.
 var patientSettings = map[string][]string{
 	"node":    {"TALLOW_PLAIN_WRITE_TIMEOUT=4s"},
@@ -73,7 +71,7 @@ func (p *Process) awaitListening() {
 	p.t.Helper()
 	Eventually(p.t, func() error {
 		if !p.Running() {
-			p.t.Fatalf("%s ended before it listened: %v", p.Name, p.running.State())
+			p.t.Fatalf("%s ended before it listened: %v\n%s", p.Name, p.running.State(), child.Tail(p.logPath, 2))
 		}
 		conn, err := net.Dial("tcp", p.Addr)
 		if err != nil {
@@ -107,7 +105,7 @@ func (p *Process) end(how func(*child.Process)) {
 	case p.Running():
 		how(p.running)
 	case p.running != nil && !p.MayExit:
-		p.t.Errorf("%s ended by itself: %v", p.Name, p.running.State())
+		p.t.Errorf("%s ended by itself: %v\n%s", p.Name, p.running.State(), child.Tail(p.logPath, 2))
 	}
 	p.running = nil
 }
