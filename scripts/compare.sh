@@ -18,6 +18,7 @@ BENCH-ARGUMENTS go to `tallow bench` (default: search finale --full).
 A lone + separates several benchmarks, which then share one load.
 In place of one, the word restart stops all of Tallow's nodes and starts them again.
 The word stall pauses them all for 10 s, from 6 s into the next benchmark.
+The word none runs no benchmark, for a companion that brings its own load.
 
 options:
   --server-cores LIST      cores for all of the system's processes (0-7)
@@ -39,7 +40,7 @@ options:
   --packet-cap N           drop what each of Tallow's nodes sends and receives beyond N packets a second
                            (this and --delay need root, and run everything in a network namespace of its own)
   --companion PATH         a program to run after the load, with the argument 0, and beside each benchmark, with its
-                           number; it finds Tallow through $TALLOW, $SEEDS, $CONTROLLERS and $GATEWAY
+                           number; it finds Tallow through $TALLOW, $SEEDS, $CONTROLLERS, $GATEWAY and $NODE_PIDS (ADDRESS=PID...)
   --cpu-log FILE           gets a line for each benchmark: the cores that the system used, in the median second
   --valkey-bin DIR         where valkey-server and valkey-cli are (default: on PATH)
   --io-threads N           Valkey's io-threads (1)
@@ -306,7 +307,10 @@ run_benchmark() {
 }
 
 accompany() {
-  [[ -z $companion ]] || TALLOW=$tallow SEEDS=127.0.0.1:$port CONTROLLERS=$controllers GATEWAY=$gateway taskset -c "$generator_cores" "$companion" "$1"
+  [[ -n $companion ]] || return 0
+  local i processes=
+  for ((i = 0; i < nodes; i++)); do processes+="127.0.0.1:$((port + i))=${pids[3 + i]} "; done
+  NODE_PIDS=$processes TALLOW=$tallow SEEDS=127.0.0.1:$port CONTROLLERS=$controllers GATEWAY=$gateway taskset -c "$generator_cores" "$companion" "$1"
 }
 
 for ((i = 0; i < 20 || port + i < gateway_port + gateways; i++)); do
@@ -333,6 +337,8 @@ for argument in "$@" +; do
     benchmark=()
   elif [[ $argument == + && ${benchmark[0]} == stall ]]; then
     { sleep 6 && kill -STOP "${pids[@]:3:nodes}" && sleep 10 && kill -CONT "${pids[@]:3:nodes}"; } &
+    benchmark=()
+  elif [[ $argument == + && ${benchmark[0]} == none ]]; then
     benchmark=()
   elif [[ $argument == + ]]; then
     [[ $system == tallow-gateway && ${benchmark[0]} != verify ]] && benchmark+=(--gateway "$gateway")
