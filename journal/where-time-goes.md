@@ -260,3 +260,30 @@ The median at the full rate was 61 ms on the last cluster, whose echo took 5.9. 
 
 **The question.** All stock clients of one host now use one edge, so 32 generators must use the Go client to spread over 32 edges. What are an update's waits then, and on what do a real edge and the primary spend their CPU?
 One machine has neither the cores for 32 copies of the board nor a cost for packets. The layout is the last one's, and the runs are short.
+
+This is f98c7edf, on 40 million members. The generators had 3 cores, and machines were 2 ms apart. The echo went to the edges, from 3,000 plain connections. Every row is one run, and none was compared with its ledger.
+
+| ms | update: half, 90%, 99%, last | rank: half, 99% | refused |
+| --- | --- | --- | --- |
+| `ECHO` at 400,000, 20 s | 2.8, 9.5, 31, 139 | | |
+| The limit: that echo, two more round trips and a sync | 7, 14, **35** | | |
+| 200,000 a second, 15 s | 15.5, 30, 86, 301 | 18, 144 | None |
+| 400,000, 60 s | 27, 68, **162**, 942 | 39, 1,450 | None |
+| 400,000, 150 s, with a killed edge, a killed primary and a move | 25, 77, **352**, 5,470 | 42, 2,800 | 0.4% |
+
+Filling the edges took 83 s, and the move 31.
+
+| cores, at 400,000 | computing | kernel, with the tunnel | disk | withheld | idle |
+| --- | --- | --- | --- | --- | --- |
+| The primary, of 8 | 2.0 | 2.8, of which 1.5 is polling | 0.1 | 0.35 | 2.6 |
+| A backup, of 8 | 0.8 | 0.4 | 0.07 | 0.03 | 6.8 |
+| The median edge, of 2 | 0.5 | 0.8 | 0 | 0.12 | 0.5 |
+| The most starved edge | 0.35 | 0.55 | 0 | 1.0 | 0.13 |
+
+| at the primary, ms | waiting for the core | queues and hand-offs | its disk | a backup's answer | apply | all |
+| --- | --- | --- | --- | --- | --- | --- |
+| A typical update | 0.1 | 3.6 | 1.6 | 2.7 | 1.2 | 9.2 |
+| The slowest 1% | **47** | 6.3 | 3.5 | 2.7 | 7.7 | 67 |
+
+**The slowest updates waited for the primary's core,** which was 82% busy on average, so that each peak left a backlog. The slowest reads were probably at the starved edges, none of which was barred.
+Nearly all the refusals came before the first fault. An echo that we had sent to the primary by mistake had got it barred, and the board had gone to the one backup whose host then withheld two cores. It stayed there for 35 s.
