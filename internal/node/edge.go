@@ -45,6 +45,10 @@ type edgeDuty struct {
 	epoch clustermap.Epoch
 	// The primary of that epoch is watched.
 	watched
+	// gauge times the reads of gauged, until stopGauge is called.
+	gauge     *waitGauge
+	gauged    string
+	stopGauge context.CancelFunc
 }
 
 // A watched is a node that is probed again and again.
@@ -135,7 +139,7 @@ func (e *edge) review(ctx context.Context) {
 		}
 		duty := e.duties[hot.Slot]
 		if duty == nil {
-			duty = new(edgeDuty)
+			duty = &edgeDuty{gauge: new(waitGauge), stopGauge: func() {}}
 		}
 		duties[hot.Slot] = duty
 		partition := layout.PartitionOf(hot.Slot)
@@ -143,14 +147,36 @@ func (e *edge) review(ctx context.Context) {
 		if duty.isCutOff {
 			cutOff = append(cutOff, hot.Slot)
 		}
-		if duty.hasReached || duty.isCutOff {
-			reports = append(reports, describeEdge(hot, layout.Version, duty.isCutOff, copies))
+		if e.gaugeWaits(ctx, duty, hot, layout); duty.hasReached || duty.isCutOff {
+			reports = append(reports, duty.describe(hot, layout.Version, copies))
+		}
+	}
+	for slot, duty := range e.duties {
+		if duties[slot] == nil {
+			duty.stopGauge()
 		}
 	}
 	e.duties = duties
 	isMapStale := !e.node.heardControllersWithin(staleMap)
 	e.node.server.NoteReach(server.Reach{CutOff: cutOff, IsMapStale: isMapStale, Silent: e.silentEdges(ctx, layout, isMapStale)})
 	e.reports.Store(&reports)
+}
+
+// gaugeWaits keeps a gauge on the slot's newest key, while there are other edges with which to compare it.
+func (e *edge) gaugeWaits(ctx context.Context, duty *edgeDuty, hot *clustermap.HotSlot, layout *clustermap.Map) {
+	var key string
+	if layout.Level >= clustermap.Level7 && len(hot.Keys) > 0 && len(hot.Edges) > 1 {
+		key = string(hot.Keys[len(hot.Keys)-1])
+	}
+	if key == duty.gauged {
+		return
+	}
+	duty.stopGauge()
+	gauge := new(waitGauge)
+	if duty.gauge, duty.gauged = gauge, key; key != "" {
+		ctx, duty.stopGauge = context.WithCancel(ctx)
+		go gauge.run(ctx, func() bool { return e.gateway.Reads(ctx, e.node.config.ClientAddr, key) })
+	}
 }
 
 func (e *edge) probeOf(ctx context.Context, node *clustermap.Node) func() bool {
@@ -205,8 +231,8 @@ func (e *edge) keepCopies(layout *clustermap.Map) map[string]keeper.Status {
 	return e.gateway.Keep(sources)
 }
 
-func describeEdge(hot *clustermap.HotSlot, asOf clustermap.Version, isCutOff bool, copies map[string]keeper.Status) control.EdgeReport {
-	report := control.EdgeReport{Slot: hot.Slot, AsOf: asOf, CutOff: isCutOff}
+func (d *edgeDuty) describe(hot *clustermap.HotSlot, asOf clustermap.Version, copies map[string]keeper.Status) control.EdgeReport {
+	report := control.EdgeReport{Slot: hot.Slot, AsOf: asOf, CutOff: d.isCutOff, Wait: d.gauge.wait(time.Now())}
 	for _, key := range hot.Keys {
 		switch status := copies[string(key)]; {
 		case status.Ready, errors.Is(status.Obstacle, keeper.ErrNoSortedSet):

@@ -20,6 +20,8 @@ import (
 const (
 	// A client asks every edgesInterval, in a packet that it sends anyway, or every edgesRefusedInterval if the cluster has no such thing.
 	edgesInterval, edgesRefusedInterval = 2 * time.Second, 30 * time.Second
+	// While it has edges it asks every ownEdgeInterval, since its own may be put to rest.
+	ownEdgeInterval = 500 * time.Millisecond
 	// edgePause is how long an edge that has failed is left alone. The controllers have closed it by then.
 	edgePause = 3 * time.Second
 	// An edge may leave a PING unanswered for so many times Options.QuietAfter.
@@ -81,7 +83,9 @@ func (c *conn) askForEdges(now instant) {
 	if !client.options.UsesEdges || client.options.RedisCluster || now < client.edges.due || client.router.routes == nil {
 		return
 	}
-	client.edges.due = now + edgesInterval
+	if client.edges.due = now + edgesInterval; len(client.edges.bySlot) > 0 {
+		client.edges.due = now + ownEdgeInterval
+	}
 	client.identity.lot.CompareAndSwap(0, 1+rand.Int64N(1<<62))
 	c.ask(resp.AppendCommand(nil, "TALLOW", "EDGES", strconv.FormatInt(client.identity.lot.Load(), 10)), client.takeEdges)
 }
@@ -129,14 +133,23 @@ func (q *partitionQueue) investigateEdge(now instant) {
 
 // Ping is for an edge, which must know whether it reaches a node. It returns nil once that has answered.
 func (c *Client) Ping(ctx context.Context, address string) error {
+	return c.askOnce(ctx, address, connKind{}, "PING")
+}
+
+// ReadAtEdge is for an edge that times itself. It sends one read of a sorted set as a client would, and returns its error.
+func (c *Client) ReadAtEdge(ctx context.Context, address, key string) error {
+	return c.askOnce(ctx, address, connKind{edge: true}, "ZCARD", key)
+}
+
+func (c *Client) askOnce(ctx context.Context, address string, kind connKind, args ...string) error {
 	answered := make(chan error, 1)
 	c.mu.Lock()
 	if c.closed {
 		c.unlock()
 		return ErrClosed
 	}
-	conn := c.connTo(address)
-	conn.ask(resp.AppendCommand(nil, "PING"), func(_ Reply, err error) { answered <- err })
+	conn := c.connFor(address, kind)
+	conn.ask(resp.AppendCommand(nil, args...), func(_ Reply, err error) { answered <- err })
 	c.unlock()
 	defer context.AfterFunc(ctx, func() { conn.lockAndFail(errSilent) })()
 	return <-answered

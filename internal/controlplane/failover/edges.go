@@ -23,6 +23,7 @@ type slotWatch struct {
 	demand
 	// staged has the time at which it first saw each edge in its stage.
 	staged map[clustermap.Edge]time.Time
+	edges  map[clustermap.NodeID]*edgeWatch
 }
 
 // An edgePlan is one review of a slot's edges.
@@ -30,7 +31,7 @@ type edgePlan struct {
 	*Director
 	hot       *clustermap.HotSlot
 	partition *clustermap.Partition
-	staged    map[clustermap.Edge]time.Time
+	watch     *slotWatch
 	edges     []clustermap.Edge
 }
 
@@ -43,15 +44,17 @@ func (d *Director) reviewEdges(command *Command) {
 	for _, slot := range d.watchSlots(loads) {
 		w, hot := d.slots[slot], cmp.Or(m.HotSlot(slot), &clustermap.HotSlot{Slot: slot})
 		w.noteStages(hot, d.now)
-		plan := edgePlan{Director: d, hot: hot, partition: m.PartitionOf(slot), staged: w.staged, edges: slices.Clone(hot.Edges)}
+		plan := edgePlan{Director: d, hot: hot, partition: m.PartitionOf(slot), watch: w, edges: slices.Clone(hot.Edges)}
 		wanted, load := hot.Wanted, loads[slot]
 		if !hot.Manual {
 			wanted = w.follow(d.now, hot.Wanted, plan.edgesFor(load), d.Policy.KeepEdges)
 		}
+		plan.judgeWaits()
 		plan.closeFailed()
 		plan.recruit(wanted)
 		plan.openReady()
 		plan.closeSurplus(wanted)
+		plan.reviewRests()
 		plan.arrangeSources()
 		if wanted != hot.Wanted || !slices.Equal(plan.edges, hot.Edges) {
 			command.Edges = append(command.Edges, EdgeChange{Slot: slot, Edges: plan.edges, Wanted: wanted, Key: load.Key})
@@ -71,7 +74,7 @@ func (w *slotWatch) noteStages(hot *clustermap.HotSlot, now time.Time) {
 // timeInStage is zero for an edge whose stage this plan has changed.
 func (p *edgePlan) timeInStage(edge clustermap.Edge) time.Duration {
 	edge.Source = 0
-	return p.now.Sub(cmp.Or(p.staged[edge], p.now))
+	return p.now.Sub(cmp.Or(p.watch.staged[edge], p.now))
 }
 
 // reportOf returns what an edge has said since it entered its stage, or nil.
@@ -106,7 +109,7 @@ func MostEdgesIn(m *clustermap.Map, slot clustermap.Slot) (count int) {
 // isMakeshift reports whether an edge is to stay only until another has taken its place.
 func (p *edgePlan) isMakeshift(edge clustermap.Edge) bool {
 	hasJustPaused := p.silent(edge.Node) && p.now.Sub(p.nodes[edge.Node-1].heard) < firstWordWithin // its time may have gone on a fill
-	isLongLame := edge.Stage == clustermap.EdgePreparing && p.isLame(edge) && !hasJustPaused && p.timeInStage(edge) >= replaceLameAfter
+	isLongLame := (edge.Stage == clustermap.EdgePreparing || isResting(edge)) && p.isLame(edge) && !hasJustPaused && p.timeInStage(edge) >= replaceLameAfter
 	return isLongLame || edge.Node == p.partition.Primary().Node
 }
 
@@ -122,7 +125,7 @@ func (p *edgePlan) grade(node clustermap.NodeID) int {
 	if _, isReplica := p.partition.Replica(node); isReplica {
 		return gradeBackup
 	}
-	return max(gradeLimp*demerit(p.state.Map.Node(node).Bar.IsLimp()), gradeAway*demerit(p.state.Map.IsAway(node)))
+	return max(gradeLimp*demerit(p.isLimp(node)), gradeAway*demerit(p.state.Map.IsAway(node)))
 }
 
 // countUpTo counts the edges that are kept, and of some grade or a lower one.
@@ -233,7 +236,7 @@ func (p *edgePlan) closeSurplus(wanted int) {
 	openKept := func() int { return p.count(func(edge clustermap.Edge) bool { return isOpen(edge) && p.isKept(edge) }) }
 	leastOpen := wanted - wanted/4
 	for grade := gradeBackup; grade >= gradeSound; grade-- {
-		for _, stage := range []clustermap.EdgeStage{clustermap.EdgePreparing, clustermap.EdgeOpen} {
+		for _, stage := range []clustermap.EdgeStage{clustermap.EdgeResting, clustermap.EdgePreparing, clustermap.EdgeOpen} {
 			for i, edge := range slices.Backward(p.edges) {
 				isSurplus := edge.Stage == stage && p.isKept(edge) && p.grade(edge.Node) == grade && p.countUpTo(grade) > wanted
 				if isSurplus && (!isOpen(edge) || openKept() > leastOpen) {
@@ -249,14 +252,18 @@ func (p *edgePlan) closeSurplus(wanted int) {
 	}
 }
 
-// arrangeSources has the oldest edges that work feed the rest. A source is always older than those it feeds, so none pull in a circle.
+// arrangeSources has the oldest edges that work, and are not slow, feed the rest. A source is always older than those it feeds, so
+// none pull in a circle.
 func (p *edgePlan) arrangeSources() {
 	works := func(edge clustermap.Edge) bool { return edge.Stage != clustermap.EdgeClosing && !p.isLame(edge) }
+	isSlow := func(edge clustermap.Edge) bool { return isResting(edge) || p.speedOf(edge).isSlow }
 	var sources []clustermap.NodeID
 	turn, feeders := 0, max(p.Policy.FedEdges, 1)
 	for i, edge := range p.edges {
 		switch {
 		case !works(edge):
+		case len(sources) < feeders && isSlow(edge):
+			p.edges[i].Source = 0
 		case len(sources) < feeders:
 			p.edges[i].Source, sources = 0, append(sources, edge.Node)
 		default:

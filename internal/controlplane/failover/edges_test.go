@@ -26,6 +26,8 @@ type event struct {
 	// have is each node's map. A stale node gets no new one.
 	have                   map[clustermap.NodeID]*clustermap.Map
 	stale, filling, cutOff map[clustermap.NodeID]bool
+	// wait, if set, gives what each edge reports.
+	wait func(clustermap.Edge) time.Duration
 }
 
 const fedEdges = 3
@@ -69,6 +71,9 @@ func (e *event) reportFrom(node *clustermap.Node) *control.Report {
 	}
 	if isEdgeIn(m, node.ID) {
 		report.Edges = []control.EdgeReport{{Slot: eventSlot, AsOf: m.Version, CutOff: e.cutOff[node.ID], Filling: e.filling[node.ID]}}
+		if edge, _ := m.HotSlot(eventSlot).Edge(node.ID); e.wait != nil {
+			report.Edges[0].Wait = e.wait(edge)
+		}
 	}
 	return report
 }
@@ -94,7 +99,7 @@ func (e *event) checkRules() {
 	}
 	edges, fed := edgesIn(e.state.Map), 0
 	for i, edge := range edges {
-		fed += demerit(edge.Source == 0 && isOpen(edge))
+		fed += demerit(edge.Source == 0 && isOpen(edge) && !e.isSlow(edge))
 		if edge.Source != 0 && !slices.ContainsFunc(edges[:i], func(source clustermap.Edge) bool { return source.Node == edge.Source && source.Source == 0 }) {
 			e.Fatalf("node %d has no proper source in %v", edge.Node, edges)
 		}

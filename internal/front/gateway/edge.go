@@ -68,7 +68,7 @@ func NewEdge(config EdgeConfig) (*Edge, error) {
 	return e, nil
 }
 
-// peers returns the addresses of a key's other edges.
+// peers returns the addresses of a key's other edges, but for those that rest.
 func (e *Edge) peers(key string) (addresses []string) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -77,7 +77,7 @@ func (e *Edge) peers(key string) (addresses []string) {
 	}
 	for _, hot := range e.layout.Hot {
 		for _, edge := range hot.Edges {
-			if hot.Slot == clustermap.SlotOf(key) && edge.Node != e.self {
+			if hot.Slot == clustermap.SlotOf(key) && edge.Node != e.self && edge.Stage != clustermap.EdgeResting {
 				addresses = append(addresses, e.layout.Node(edge.Node).ClientAddr)
 			}
 		}
@@ -152,6 +152,11 @@ func (e *Edge) NoteMap(layout *clustermap.Map, self clustermap.NodeID) error {
 // Reaches reports whether the node at an address answers before ctx ends.
 func (e *Edge) Reaches(ctx context.Context, address string) bool {
 	return e.gateway.model.Ping(ctx, address) == nil
+}
+
+// Reads reports whether the edge at an address answers a client's read of a key before ctx ends.
+func (e *Edge) Reads(ctx context.Context, address, key string) bool {
+	return driver.IsAnswer(e.gateway.model.ReadAtEdge(ctx, address, key))
 }
 
 // Close ends the edge's own connections.

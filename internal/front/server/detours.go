@@ -31,6 +31,8 @@ type hotPartition struct {
 	opened clustermap.Version
 	// relayed says that the node serves the partition as an edge, and redirects that it sends clients to one.
 	relayed, redirects bool
+	// rests says that it is an edge which keeps no clients.
+	rests bool
 }
 
 // covers reports whether clients are shown an edge for one of its slots.
@@ -110,10 +112,11 @@ func (s *Server) followHotSlots() {
 func newHotPartition(layout *clustermap.Map, id clustermap.PartitionID, self clustermap.NodeID, reach Reach) hotPartition {
 	p := hotPartition{id: id}
 	p.spared, p.hasSpared = topology.SparedSlot(layout, id)
-	var isEdge, isCutOff bool
+	var isEdge, isCutOff, rests bool
 	for _, hot := range layout.Hot {
 		if layout.PartitionOf(hot.Slot).ID == id {
-			_, isListed := hot.Edge(self)
+			own, isListed := hot.Edge(self)
+			rests = rests || own.Stage == clustermap.EdgeResting
 			isEdge, isCutOff = isEdge || isListed, isCutOff || slices.Contains(reach.CutOff, hot.Slot)
 			p.open, p.opened = append(p.open, topology.OpenEdges(layout, hot, self)...), max(p.opened, hot.Opened)
 		}
@@ -124,6 +127,8 @@ func newHotPartition(layout *clustermap.Map, id clustermap.PartitionID, self clu
 	// Without the controllers nothing closes such an edge, so the primary must keep whoever comes.
 	keepsAll := reach.IsMapStale && topology.Owner(layout, layout.Partitions[id]) == self
 	p.redirects = len(p.open) > 0 && !keepsAll && p.relayed == isEdge
+	// By a stale map it might send its clients to one that has since taken its place at rest.
+	p.rests = rests && !reach.IsMapStale && !slices.Contains(p.open, self)
 	return p
 }
 
@@ -173,7 +178,7 @@ func (h *handler) detourFor(slot clustermap.Slot, relays bool) clustermap.NodeID
 	switch hot, edge := &(*r.of)[i], r.edges[i]; {
 	case !hot.redirects || edge == self || !hot.covers(slot):
 		return 0
-	case !relays:
+	case !relays || hot.rests:
 		return edge
 	// An edge passes a client on only to one that it prefers, so two with different maps can't send it to each other. It does so
 	// once, since they may also see different addresses for it, as behind some NATs.

@@ -33,7 +33,7 @@ type Edge struct {
 	Source NodeID `cbor:"4,keyasint,omitempty"`
 }
 
-// An EdgeStage says whether clients are sent to an edge. It serves those that come in every stage. Nodes get
+// An EdgeStage says whether clients are sent to an edge. It serves those that come, unless it rests. Nodes get
 // each map at different moments, so without the stages before and after, two could send a client to each other.
 type EdgeStage uint8
 
@@ -42,9 +42,11 @@ const (
 	EdgePreparing EdgeStage = iota
 	EdgeOpen
 	EdgeClosing
+	// EdgeResting is for one that is much slower than the others. It keeps its copies, and sends its clients on. It needs level 7.
+	EdgeResting
 )
 
-func (s EdgeStage) String() string { return [...]string{"preparing", "open", "closing"}[s] }
+func (s EdgeStage) String() string { return [...]string{"preparing", "open", "closing", "resting"}[s] }
 
 // HotSlot returns the record of a slot, or nil if it is not hot.
 func (m *Map) HotSlot(slot Slot) *HotSlot {

@@ -1,6 +1,10 @@
 package control
 
-import "lanternfall.example/tallow/internal/proto/clustermap"
+import (
+	"time"
+
+	"lanternfall.example/tallow/internal/proto/clustermap"
+)
 
 // An EdgeReport is what a node says of its work as an edge of one slot.
 type EdgeReport struct {
@@ -13,6 +17,8 @@ type EdgeReport struct {
 	Filling bool `cbor:"4,keyasint,omitempty"`
 	// NoCopy, if set, is why it can't keep a copy of some sorted set.
 	NoCopy string `cbor:"5,keyasint,omitempty"`
+	// Wait is how long a client's read has lately taken there. It is zero if that is not known, as before level 7.
+	Wait time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
 // SlotUsage is the requests a second that a node gets for a slot from clients that an edge could serve, which gateways are not.

@@ -23,19 +23,23 @@ func startWithEdges(t *testing.T, nodes, edges int, seed uint64) *rig {
 	return r
 }
 
-// awaitEdges waits until all of the board's edges are open.
+// awaitEdges waits until all of the board's edges are open, or rest, as some may on a crowded machine. It returns the open ones.
 func (r *rig) awaitEdges() (edges []*process) {
 	r.t.Helper()
 	r.awaitStatus("one with all edges open", func(s *admin.Status) bool {
 		edges = nil
+		resting := 0
 		for _, hot := range s.HotSlots {
 			for _, edge := range hot.Edges {
-				if edge.State == "open" {
+				switch edge.State {
+				case "open":
 					edges = append(edges, r.Node(edge.Node))
+				case "resting":
+					resting++
 				}
 			}
 		}
-		return len(s.HotSlots) == 1 && len(edges) == s.HotSlots[0].Wanted
+		return len(s.HotSlots) == 1 && len(edges)+resting == s.HotSlots[0].Wanted
 	})
 	return edges
 }

@@ -26,7 +26,7 @@ import (
 
 const hotKey = "{event}board"
 
-// openEdges waits until the hot key has all its edges, and they are open.
+// openEdges waits until the hot key has all its edges, and they are open, or rest, as one may on a crowded machine. It returns the open ones.
 func openEdges(t *testing.T, cluster *testcluster.Cluster) (edges []*testcluster.Process) {
 	t.Helper()
 	testcluster.Eventually(t, func() error {
@@ -35,12 +35,15 @@ func openEdges(t *testing.T, cluster *testcluster.Cluster) (edges []*testcluster
 			return fmt.Errorf("the hot slots are %v: %w", status.HotSlots, err)
 		}
 		edges = nil
+		resting := 0
 		for _, edge := range status.HotSlots[0].Edges {
 			if edge.State == "open" && cluster.Node(edge.Node).Running() {
 				edges = append(edges, cluster.Node(edge.Node))
+			} else if edge.State == "resting" {
+				resting++
 			}
 		}
-		if len(edges) != status.HotSlots[0].Wanted {
+		if len(edges)+resting != status.HotSlots[0].Wanted {
 			return errors.New(status.HotSlots[0].Summary())
 		}
 		return nil

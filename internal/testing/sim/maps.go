@@ -32,6 +32,7 @@ func (h *mapHistory) observe(previous, next *clustermap.Map) {
 	if before := h.latest; next.Version > before.Version {
 		h.latest = next
 		h.excuseErrors(next)
+		h.checkRests(next)
 		h.standbyChanged(before, next)
 		for i, old := range before.Partitions {
 			if p := next.Partitions[i]; p.Changed != old.Changed {

@@ -55,6 +55,7 @@ func (w *world) requireRecovery() {
 	w.await(w.wrongAboutTime)
 	w.requireHomecoming()
 	w.requireService()
+	w.awaitFor(patience+longestRest, w.edgeStillRests)
 	w.await(func() string { return firstOf(w.unsettled, w.diverged, w.unanswered, w.untrimmable, w.lacksEdges) })
 	switch {
 	case w.plan.repairsSoon() && w.chance(0.6):

@@ -49,7 +49,7 @@ func (c *Cluster) awaitedOfEdges(hot *clustermap.HotSlot, ordered clustermap.Ver
 		case report == nil || report.AsOf < ordered || edge.Stage == clustermap.EdgeClosing:
 		case report.NoCopy != "":
 			return "", fmt.Errorf("%s relays the key's reads, since it can't keep a copy: %s", c.Node(edge.Node).Name, report.NoCopy)
-		case edge.Stage == clustermap.EdgeOpen && !report.Filling && !report.CutOff:
+		case edge.Stage != clustermap.EdgePreparing && !report.Filling && !report.CutOff:
 			ready++
 		}
 	}
@@ -175,6 +175,9 @@ func checkEdges(c *Cluster, found *control.Findings) {
 			found.Notice("%.60q is to have %d edges, and only %d nodes can be one; start more nodes", name, hot.Wanted, most)
 		}
 		for _, edge := range hot.Edges {
+			if edge.Stage == clustermap.EdgeResting {
+				found.Notice("the edge %s of %.60q rests, since its clients waited much longer than the others'", c.Node(edge.Node).Name, name)
+			}
 			if report := c.edgeReport(hot, edge); report != nil && report.NoCopy != "" {
 				found.Notice("the edge %s sends the reads of %.60q on to its primary: %s", c.Node(edge.Node).Name, name, report.NoCopy)
 			}
