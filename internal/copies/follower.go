@@ -139,6 +139,9 @@ func (f *Follower[R]) Due(now time.Duration) (at time.Duration, isWanted bool) {
 		return 0, false
 	case f.IsPulling():
 		isWanted = (!f.isCurrent || len(f.uncovered) > 0) && (f.isChained || isMark) && len(f.flights) < mostUnderWay
+		if f.kind == changes.Partial { // each brings only so much, and more changes come meanwhile
+			return f.leftAt + leastSpacing, isWanted
+		}
 		return f.leftAt + min(max(f.trip/pullsInTrip, leastSpacing), IdleSpacing), isWanted
 	case f.failures > 0:
 		return f.leftAt + min(IdleSpacing<<min(f.failures-1, 8), longestRest), true

@@ -124,3 +124,17 @@ func TestReadsStayWhileASlowPrimaryAnswers(t *testing.T) {
 		t.Error("reads stay, although nothing moves")
 	}
 }
+
+func TestAFollowerThatIsBehindPullsAsOftenAsItMay(t *testing.T) {
+	s := newChainScene(t)
+	for range 10 * changes.PullBytes / len("mmmmm") {
+		s.write()
+	}
+	cursor := s.readAndPull()
+	s.now += time.Second
+	s.expect(cursor, s.answer(cursor), true)
+	s.follower.Pull(s.now)
+	if due, isWanted := s.follower.Due(s.now); !isWanted || due != s.now+leastSpacing {
+		t.Errorf("the next pull is due in %v, and wanted: %t", due-s.now, isWanted)
+	}
+}

@@ -79,6 +79,21 @@ const mostChains = 1024
 
 // Pull answers for a set whose present state is the ring's head. It keeps the list in buffer.
 func (r *Ring) Pull(buffer List, cursor Cursor, present State) Pull {
+	list := buffer[:0]
+	pull := r.answer(cursor, present, func(piece List) { list = append(list, piece...) })
+	pull.List = list
+	return pull
+}
+
+// Lend is Pull without the copying. In place of the List it returns pieces of the ring, which never change.
+func (r *Ring) Lend(cursor Cursor, present State) (_ Pull, pieces [][]byte) {
+	const usualPieces = 3
+	pieces = make([][]byte, 0, usualPieces)
+	pull := r.answer(cursor, present, func(piece List) { pieces = append(pieces, piece) })
+	return pull, pieces
+}
+
+func (r *Ring) answer(cursor Cursor, present State, visit func(piece List)) Pull {
 	from := cursor.Version
 	switch last := r.chains[cursor.Ticket.Chain()]; cursor.Ticket {
 	case last.ticket:
@@ -86,9 +101,9 @@ func (r *Ring) Pull(buffer List, cursor Cursor, present State) Pull {
 	case last.ticket + 1:
 		from = max(from, last.to)
 	}
-	list, reached, found := r.Since(buffer[:0], from, PullBytes)
+	reached, found := r.visitSince(from, PullBytes, visit)
 	if !found {
-		return Pull{Lost, from, present.Version, present, list}
+		return Pull{Lost, from, present.Version, present, nil}
 	}
 	if r.noteEnd(); r.chains == nil || len(r.chains) >= mostChains {
 		r.chains = map[uint32]served{}
@@ -96,7 +111,7 @@ func (r *Ring) Pull(buffer List, cursor Cursor, present State) Pull {
 	if cursor.Ticket.Chain() != 0 {
 		r.chains[cursor.Ticket.Chain()] = served{cursor.Ticket, from, reached}
 	}
-	pull := Pull{Present, from, present.Version, present, list}
+	pull := Pull{Present, from, present.Version, present, nil}
 	if reached != present.Version {
 		pull.Kind, pull.Version = Partial, reached
 	}

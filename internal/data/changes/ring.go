@@ -21,7 +21,7 @@ type Ring struct {
 	bytes  int // of closed
 	chains map[uint32]served
 	// ends has where recent pulls have ended, by version, since those are the next cursors. It is nil until the first.
-	ends *[512]end
+	ends *[2048]end
 }
 
 // An end is where the changes after a version begin in their chunk.
@@ -33,12 +33,12 @@ type end struct {
 // noteEnd spares find its search for the present head.
 func (r *Ring) noteEnd() {
 	if r.ends == nil {
-		r.ends = new([512]end)
+		r.ends = new([2048]end)
 	}
 	r.ends[r.head%uint64(len(r.ends))] = end{r.head, len(r.open.list)}
 }
 
-// A chunk has the changes after a version.
+// A chunk has the changes after a version. Its bytes are never overwritten, so other threads may read those that it has lent.
 type chunk struct {
 	base Version
 	list List
@@ -70,11 +70,8 @@ func (r *Ring) Add(changes List, version Version) {
 	r.closed, r.bytes = append(r.closed, r.open), r.bytes+cap(r.open.list)
 	r.open = chunk{base: version}
 	for r.bytes > r.Limit && len(r.closed) > 0 {
-		oldest := r.closed[0].list
-		r.closed[0], r.closed, r.bytes = chunk{}, r.closed[1:], r.bytes-cap(oldest)
-		if cap(oldest) <= 2*chunkBytes {
-			r.open.list = oldest[:0]
-		}
+		r.bytes -= cap(r.closed[0].list)
+		r.closed[0], r.closed = chunk{}, r.closed[1:]
 	}
 	r.open.list = slices.Grow(r.open.list, chunkBytes+64)
 }
@@ -132,17 +129,22 @@ func (r *Ring) find(cursor Version) (chunkAt int, rest List, found bool) {
 
 // Since appends the changes after a version, until they reach the head or pass some bytes, and returns the version that they make.
 func (r *Ring) Since(dst List, cursor Version, bytes int) (_ List, reached Version, found bool) {
-	i, rest, found := r.find(cursor)
+	reached, found = r.visitSince(cursor, bytes, func(piece List) { dst = append(dst, piece...) })
+	return dst, reached, found
+}
+
+func (r *Ring) visitSince(cursor Version, bytes int, visit func(piece List)) (reached Version, found bool) {
+	i, piece, found := r.find(cursor)
 	if !found {
-		return dst, 0, false
+		return 0, false
 	}
-	limit := len(dst) + bytes
-	for dst = append(dst, rest...); i < len(r.closed); dst = append(dst, r.chunk(i).list...) {
-		if i++; len(dst) >= limit {
-			return dst, r.chunk(i).base, true
+	for visit(piece); i < len(r.closed); visit(piece) {
+		if i, bytes = i+1, bytes-len(piece); bytes <= 0 {
+			return r.chunk(i).base, true
 		}
+		piece = r.chunk(i).list
 	}
-	return dst, r.head, true
+	return r.head, true
 }
 
 // Has reports whether Since would find a version.

@@ -1,6 +1,8 @@
 package records
 
 import (
+	"slices"
+
 	"lanternfall.example/tallow/internal/data/changes"
 )
 
@@ -23,6 +25,26 @@ const (
 type ringFeed struct {
 	saved []savedSet
 	list  changes.List
+	pulls []putOffPull
+}
+
+// A Puller is given a pull as its Tx commits. The pieces stand for its List, and earlier is the bytes of the Tx's pulls before it.
+type Puller interface {
+	TakePull(pull changes.Pull, pieces [][]byte, earlier int) (bytes int)
+}
+
+// A putOffPull is answered when the ring has been fed so many of the saved sets, and no more. So it ends exactly at its own entry.
+type putOffPull struct {
+	saved      int
+	generation Generation
+	cursor     changes.Cursor
+	state      changes.State
+	puller     Puller
+}
+
+// PullAtCommit orders a pull of a sorted set as it is now, which may have changes that are not committed. A rollback cancels it.
+func (tx *Tx) PullAtCommit(g Generation, cursor changes.Cursor, state changes.State, puller Puller) {
+	tx.feed.pulls = append(tx.feed.pulls, putOffPull{len(tx.feed.saved), g, cursor, state, puller})
 }
 
 // A savedSet is a sorted set whose key one entry has taken from one version to another. Each entry
@@ -36,6 +58,7 @@ type savedSet struct {
 }
 
 func (f *ringFeed) reset() {
+	f.pulls = slices.Delete(f.pulls, 0, len(f.pulls))
 	if f.saved, f.list = f.saved[:0], f.list[:0]; cap(f.list) > keptChangeBytes || cap(f.saved) > keptUndoSteps {
 		*f = ringFeed{}
 	}
@@ -89,7 +112,19 @@ func (tx *Tx) listChanges(g Generation, start, end int32) (fits bool) {
 
 // feedRings is a part of each commit.
 func (tx *Tx) feedRings() {
-	for _, saved := range tx.feed.saved {
+	fed, pulledBytes := 0, 0
+	for i := range tx.feed.pulls {
+		p := &tx.feed.pulls[i]
+		tx.feedSets(tx.feed.saved[fed:p.saved])
+		pull, pieces := tx.partition.Ring(p.generation, p.state.Version).Lend(p.cursor, p.state)
+		fed, pulledBytes = p.saved, pulledBytes+p.puller.TakePull(pull, pieces, pulledBytes)
+	}
+	tx.feedSets(tx.feed.saved[fed:])
+	tx.feed.reset()
+}
+
+func (tx *Tx) feedSets(sets []savedSet) {
+	for _, saved := range sets {
 		switch r := tx.partition.findSortedSet(saved.generation); {
 		case r == nil || r.ring == nil:
 		case saved.from == 0:
@@ -98,7 +133,6 @@ func (tx *Tx) feedRings() {
 			r.ringFrom(saved.from).Add(tx.feed.list[saved.listFrom:saved.listTo], saved.to)
 		}
 	}
-	tx.feed.reset()
 }
 
 // growRing gives the set a ring with at least some limit.
@@ -134,7 +168,13 @@ func (p *Partition) Ring(g Generation, version changes.Version) *changes.Ring {
 	return r.ringFrom(version)
 }
 
-// ExpectPulls gives a sorted set that is in memory the ring that a pull would. It may be called amid changes that are not committed.
+// IsPulled reports whether a sorted set is in memory, and has had a pull or ExpectPulls.
+func (p *Partition) IsPulled(g Generation) bool {
+	r := p.findSortedSet(g)
+	return r != nil && r.isPulled
+}
+
+// ExpectPulls gives a sorted set that is in memory the ring that a pull would.
 func (p *Partition) ExpectPulls(g Generation) {
 	if r := p.findSortedSet(g); r != nil {
 		r.notePulled()

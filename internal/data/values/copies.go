@@ -25,7 +25,8 @@ func (k *Key) Mark() changes.Pull {
 	if k.exists() && k.kind != TypeSortedSet {
 		return changes.Pull{Kind: changes.Marked}
 	}
-	if k.spread() {
+	if k.spread() && !k.tx.partition.IsPulled(k.generation) {
+		k.tx.MustBeAlone() // or the new ring would take the changes of a bundle's earlier entries for those of the next
 		k.tx.partition.ExpectPulls(k.generation)
 	}
 	return changes.Pull{Kind: changes.Marked, Latest: k.version, State: changes.State{
@@ -56,6 +57,15 @@ func (k *Key) Pull(buffer changes.List, cursor changes.Cursor) changes.Pull {
 		}
 	}
 	return pull
+}
+
+// PullAtCommit is Pull for a Tx that may change the key before and after. It reports false, and does nothing, unless the key is a spread sorted set.
+func (k *Key) PullAtCommit(cursor changes.Cursor, puller records.Puller) bool {
+	if k.kind != TypeSortedSet || !k.spread() {
+		return false
+	}
+	k.records.PullAtCommit(k.generation, cursor, k.Mark().State, puller)
+	return true
 }
 
 // Page returns some members, and keeps their list in buffer.

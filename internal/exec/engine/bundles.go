@@ -114,7 +114,10 @@ func isShort(c *call.Call) bool {
 func keepsToKey(c *call.Call, key []byte) bool {
 	for i := range c.Commands {
 		cmd := &c.Commands[i]
-		if cmd.KeyCount() != 1 || !bytes.Equal(cmd.Key, key) || cmd.Spec.Is(command.RunsScript|command.Publishes|command.FollowsPatterns|command.FeedsCopies) {
+		if cmd.KeyCount() != 1 || !bytes.Equal(cmd.Key, key) || cmd.Spec.Is(command.RunsScript|command.Publishes|command.FollowsPatterns) {
+			return false
+		}
+		if cmd.Spec.Is(command.FeedsCopies) && !c.IsMark() { // the ring lacks the bundle's changes
 			return false
 		}
 	}

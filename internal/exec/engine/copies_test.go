@@ -134,7 +134,7 @@ func TestMarkGivesChangesOnceAndItsVersionAgain(t *testing.T) {
 	n.addPlayers("b", 2000)
 	cursor := strconv.FormatUint(n.pull("b", 0).Version, 10)
 	mark := func(name string) resp.Value {
-		return n.call("ONCE", fmt.Sprint(n.now, "-", name), "ZCHANGES", "b", cursor, "0")
+		return n.finishMark(n.submit(requestFor("ONCE", fmt.Sprint(n.now, "-", name), "ZCHANGES", "b", cursor, "0").Payload, true))
 	}
 	n.do("ZINCRBY b 1 x")
 	first, err := changes.ParsePull(mark("first").Bytes)

@@ -136,7 +136,7 @@ func (x *execution) executeNew(c *call.Call, p *values.Partition, requests []idt
 		return nil
 	}
 	stored := x.out.Body
-	if (!settled || c.IsMark()) && isPinnedRead(c, p) && x.reply != nil {
+	if x.reply != nil && isPinnedRead(c, p) && (c.IsMark() && !x.putsOffPull(c, settled) || !settled) {
 		stored = bytes.Clone(stored)
 		x.readAgain(c, seed, stored)
 	}

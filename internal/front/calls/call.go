@@ -247,6 +247,9 @@ func (op *Call) returned() {
 		op.chargeAside(-op.asideBytes)
 	}
 	op.endStuck()
+	if op.Reply.Tail != nil && (op.Then != nil || op.Reply.Bytes() >= longWriteReplyBytes) { // only render knows of tails
+		op.Reply.JoinTail()
+	}
 	ln.noteReply(op)
 	op.LeaveBudget()
 	if log := w.host.SlowLog; op.Ran > 0 && log != nil && log.Wants(op.Ran) {

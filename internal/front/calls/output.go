@@ -127,6 +127,8 @@ func (ln *Line) render(op *Call) error {
 		return ln.send(buffers.Segment{Data: op.shared, Shared: true})
 	}
 	switch {
+	case op.Reply.Tail != nil && !op.isError():
+		w.output = resp.RenderExtended(w.output, op.Reply.Body, op.Reply.Tail)
 	case !op.rendered:
 		w.output = buffers.Grow(append(w.output, op.shared...), len(op.Reply.Body))
 		w.output = resp.Render(w.output, op.Reply.Body, op.protocol)

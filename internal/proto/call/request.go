@@ -9,6 +9,7 @@ import (
 	"lanternfall.example/tallow/internal/base/stages"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
 
@@ -161,9 +162,11 @@ type Reply struct {
 	Body []byte
 	// More, if set, yields the rest of an answer too large to build at once.
 	More Stream
+	// Tail, if set, continues the one string in Body. Its pieces never change, and other replies may have them too.
+	Tail [][]byte
 	// Whole asks for a reply without More.
 	Whole bool
-	// Held is the memory that More holds at first.
+	// Held is the memory that More holds at first, or the length of Tail.
 	Held int
 	// After, if set, says that the call has left work to the background. The reply is right already,
 	// but is held until After calls done on the core, so that a client can't outrun that work.
@@ -208,6 +211,13 @@ const (
 
 // Bytes is the memory that the reply takes.
 func (reply *Reply) Bytes() int { return len(reply.Body) + reply.Held }
+
+// JoinTail moves the Tail into the Body.
+func (reply *Reply) JoinTail() {
+	if reply.Tail != nil {
+		reply.Body, reply.Tail, reply.Held = resp.ExtendBulk(nil, reply.Body, reply.Tail), nil, 0
+	}
+}
 
 // usualPageBytes is the size of a page of ten members with their scores.
 const usualPageBytes = 320
