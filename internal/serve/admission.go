@@ -68,6 +68,8 @@ type pending struct {
 	isOnTrial bool
 	// wasPutOff says that a provisional pop has failed to join a stack.
 	wasPutOff bool
+	// isHarmless says that its entry is known to replace no value. See marks.go.
+	isHarmless bool
 	// follows names the open provisional pop that its client has pipelined before it, if it is to be stacked on that.
 	follows []byte
 }

@@ -32,6 +32,20 @@ type lookout struct {
 	harmless command.Likeness
 }
 
+// isMarkBehindPrecedent is the end of followsPrecedent for a request that is no update. Edges send a mark with each few of those.
+func (a *admission) isMarkBehindPrecedent(p *pending) bool {
+	r, h := a.replica, a.replica.host
+	if !p.Write || !h.precedent.likeness.SuitsMark(p.Payload) {
+		return false
+	}
+	c := h.callOf(p.Request)
+	if c.Decode() != nil || !c.IsMark() || c.IDWatch != 0 || !h.precedent.likeness.HasKey(c.Commands[0].Key) || c.Level > r.LoggedLevel() {
+		return false
+	}
+	a.screenMark(c)
+	return h.Machine.AdmitsMark(r.id, c, h.Now()) && (p.Allowance == nil || p.ReserveReply(1))
+}
+
 // screenMark sets a write's MayMeetNewValue, if it is a mark.
 func (a *admission) screenMark(c *call.Call) {
 	if !isCommand(c) || !c.IsMark() {
@@ -52,7 +66,7 @@ func (a *admission) screenMark(c *call.Call) {
 		first--
 	}
 	for i := first; i < len(writes); i++ {
-		if l.seen = writes[i].at; writes[i].Write {
+		if l.seen = writes[i].at; writes[i].Write && !writes[i].isHarmless {
 			l.look(r.host, writes[i].Payload, key)
 		}
 	}

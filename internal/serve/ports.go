@@ -40,6 +40,8 @@ type Machine interface {
 	Admit(p clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply) bool
 	// AdmitsID reports whether a request ID would surely give Prepare nothing to load, and Admit nothing to refuse.
 	AdmitsID(p clustermap.PartitionID, requestID []byte, now int64) bool
+	// AdmitsMark is that for all of a decoded mark, behind a write to its key that had room.
+	AdmitsMark(p clustermap.PartitionID, c *call.Call, now int64) bool
 	// AwaitsDiskSpace reports whether a prepared write that Admit would refuse will soon have disk space.
 	// It must then be asked again at each tick.
 	AwaitsDiskSpace(p clustermap.PartitionID, c *call.Call) bool

@@ -7,6 +7,7 @@ import (
 
 // A hot board's updates come in batches, and the Machine would say the same of each. So it is asked about the first. If nothing
 // is short, that one is a precedent, and those like it are logged behind it without being decoded. Only their request IDs are looked at.
+// The marks among them follow it too (marks.go).
 // They then make up bundles as they are applied (bundles.go).
 
 // A precedent lasts until the period ends, or its partition logs or applies anything else.
@@ -33,8 +34,11 @@ func (a *admission) followsPrecedent(p *pending) bool {
 		return false
 	}
 	id, isLike := last.likeness.Matches(p.Payload)
-	if !isLike || p.stops != 0 || p.diskNeed != 0 || p.claim != nil || p.Lookup != nil || p.PopName != nil || a.mayMeetOthers(p) {
+	if p.stops != 0 || p.diskNeed != 0 || p.claim != nil || p.Lookup != nil || p.PopName != nil || a.mayMeetOthers(p) {
 		return false
+	}
+	if !isLike {
+		return a.isMarkBehindPrecedent(p)
 	}
 	return (id == nil || h.Machine.AdmitsID(r.id, id, h.Now())) && (p.Allowance == nil || p.ReserveReply(0))
 }
@@ -50,6 +54,7 @@ func (a *admission) mayMeetOthers(p *pending) bool {
 // logBehindPrecedent is logRequest for a request that followsPrecedent.
 func (a *admission) logBehindPrecedent(p *pending) {
 	a.propose(p, p.Payload)
+	p.isHarmless = true
 	a.lastWrite, a.lastPush, a.replica.host.precedent.end = p.at.Seq, p.at.Seq, p.at.Seq
 	a.awaitCommit(p)
 }

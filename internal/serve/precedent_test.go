@@ -90,3 +90,32 @@ func TestWriteThatHasExceededAGrantFollowsNoPrecedent(t *testing.T) {
 		}
 	}
 }
+
+func (p *judgingPrimary) AdmitsMark(id clustermap.PartitionID, c *call.Call, now int64) bool {
+	return p.AdmitsID(id, c.RequestID, now) && !c.MayMeetNewValue
+}
+
+func TestAMarkFollowsAPrecedentUnlessItsBoardMayBeReplaced(t *testing.T) {
+	const update, mark = "ONCE 1000-a ZINCRBY board 1 ann", "ONCE 1000-m ZCHANGES board 5 1"
+	for _, c := range []struct {
+		earlier, line string
+		asked         int
+	}{
+		{"SET other 1", mark, 0},
+		{"DEL board", mark, 2},
+		{"SET other 1", "ONCE 1000-late ZCHANGES board 5 1", 2},
+		{"SET other 1", "ONCE 1000-m ZCHANGES other 5 1", 2},
+		{"SET other 1", "ONCE 1000-m DEL board", 2},
+	} {
+		p := &judgingPrimary{lockingPrimary: newLockingPrimary()}
+		p.r.host.Machine = p
+		for _, line := range []string{c.earlier, update, update} {
+			p.send(payloadOfLine(line), true, nil)
+		}
+		before := p.asked
+		p.send(payloadOfLine(c.line), true, nil)
+		if p.send(payloadOfLine(update), true, nil); p.asked-before != c.asked {
+			t.Errorf("%s, behind %s: the Machine was asked about %d of it and the next update", c.line, c.earlier, p.asked-before)
+		}
+	}
+}

@@ -59,13 +59,17 @@ func (k *Key) Pull(buffer changes.List, cursor changes.Cursor) changes.Pull {
 	return pull
 }
 
-// PullAtCommit is Pull for a Tx that may change the key before and after. It reports false, and does nothing, unless the key is a spread sorted set.
-func (k *Key) PullAtCommit(cursor changes.Cursor, puller records.Puller) bool {
-	if k.kind != TypeSortedSet || !k.spread() {
-		return false
-	}
+// HasRing reports whether the key is a spread sorted set.
+func (k *Key) HasRing() bool { return k.kind == TypeSortedSet && k.spread() }
+
+// Lend is Pull without the copying, for a key that HasRing. See changes.Ring.Lend.
+func (k *Key) Lend(cursor changes.Cursor) (_ changes.Pull, pieces [][]byte) {
+	return k.tx.partition.Ring(k.generation, k.version).Lend(cursor, k.Mark().State)
+}
+
+// PullAtCommit is Lend for a Tx that may change the key before and after.
+func (k *Key) PullAtCommit(cursor changes.Cursor, puller records.Puller) {
 	k.records.PullAtCommit(k.generation, cursor, k.Mark().State, puller)
-	return true
 }
 
 // Page returns some members, and keeps their list in buffer.

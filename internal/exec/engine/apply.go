@@ -169,7 +169,10 @@ func (x *execution) deliver(reply *call.Reply) {
 		reply.Body, reply.More, reply.Held, x.spilled = nil, x.spilled, x.spilled.held(), nil
 		return
 	}
-	reply.Body = body
+	if reply.Body = body; x.out.Tail != nil {
+		reply.SetTail(x.out.Tail)
+		x.out.Tail = nil
+	}
 	if rest != nil {
 		reply.More, reply.Held = rest, rest.Held()
 	}

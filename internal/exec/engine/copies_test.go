@@ -14,7 +14,7 @@ import (
 )
 
 func (n *node) pull(key string, cursor changes.Version) changes.Pull {
-	pull, err := changes.ParsePull(n.call("ZCHANGES", key, strconv.FormatUint(cursor, 10), "0").Bytes)
+	pull, err := changes.ParsePull(n.finishPull(n.submit(requestFor("ZCHANGES", key, strconv.FormatUint(cursor, 10), "0").Payload, false)).Bytes)
 	n.check(err)
 	return pull
 }
@@ -134,7 +134,7 @@ func TestMarkGivesChangesOnceAndItsVersionAgain(t *testing.T) {
 	n.addPlayers("b", 2000)
 	cursor := strconv.FormatUint(n.pull("b", 0).Version, 10)
 	mark := func(name string) resp.Value {
-		return n.finishMark(n.submit(requestFor("ONCE", fmt.Sprint(n.now, "-", name), "ZCHANGES", "b", cursor, "0").Payload, true))
+		return n.finishPull(n.submit(requestFor("ONCE", fmt.Sprint(n.now, "-", name), "ZCHANGES", "b", cursor, "0").Payload, true))
 	}
 	n.do("ZINCRBY b 1 x")
 	first, err := changes.ParsePull(mark("first").Bytes)

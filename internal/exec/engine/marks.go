@@ -4,6 +4,7 @@ import (
 	"lanternfall.example/tallow/internal/data/changes"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -23,6 +24,12 @@ func isMarkInReach(c *call.Call, p *values.Partition, now int64) bool {
 	return err == nil && !c.MayMeetNewValue && !mayExpire && (lock == nil || lock.IsOpen) && p.HasChangesSince(mark.Key, cursor.Version)
 }
 
+// AdmitsMark reports whether a decoded mark would surely give Prepare nothing to load, and Admit nothing to refuse, given room.
+func (e *Engine) AdmitsMark(id clustermap.PartitionID, c *call.Call, now int64) bool {
+	defer survivePanic(id, func() {})
+	return e.AdmitsID(id, c.RequestID, now) && isMarkInReach(c, e.store.Partition(id), now)
+}
+
 // roomyReplyBytes is more than the longest pull, and than the usual ones of a whole bundle.
 const roomyReplyBytes = 6 << 20
 
@@ -31,7 +38,8 @@ const roomyReplyBytes = 6 << 20
 func (x *execution) putsOffPull(c *call.Call, settled bool) bool {
 	mark := &c.Commands[0]
 	cursor, err := changes.ParseCursor(mark.Args[2], mark.Args[3])
-	if settled && err == nil && !x.reply.Crowds(roomyReplyBytes) && x.tx.Key(mark.Key).PullAtCommit(cursor, (*markReply)(x.reply)) {
+	if settled && err == nil && !x.reply.Crowds(roomyReplyBytes) && x.tx.Key(mark.Key).HasRing() {
+		x.tx.Key(mark.Key).PullAtCommit(cursor, (*markReply)(x.reply))
 		return true
 	}
 	x.tx.MustBeAlone()
@@ -44,14 +52,11 @@ type markReply call.Reply
 // TakePull implements records.Puller. Without memory the stored reply stands, and the copy's next pull brings the changes.
 func (m *markReply) TakePull(pull changes.Pull, pieces [][]byte, earlier int) (bytes int) {
 	reply := (*call.Reply)(m)
-	for _, piece := range pieces {
-		bytes += len(piece)
-	}
-	if reply.Crowds(earlier + bytes) {
+	if reply.Crowds(earlier + resp.TailBytes(pieces)) {
 		return 0
 	}
 	var room [64]byte
 	reply.Body = resp.AppendBulk(reply.Body[:0], pull.AppendHead(room[:0]))
-	reply.Tail, reply.Held = pieces, bytes
-	return bytes
+	reply.SetTail(pieces)
+	return reply.Held
 }

@@ -20,7 +20,7 @@ func (n *node) markPayload(key string, cursor changes.Cursor) []byte {
 	return requestFor("ONCE", fmt.Sprint(n.now, "-m", len(n.log)), "ZCHANGES", key, fmt.Sprint(cursor.Version), fmt.Sprint(cursor.Ticket)).Payload
 }
 
-func (n *node) finishMark(reply *call.Reply) resp.Value {
+func (n *node) finishPull(reply *call.Reply) resp.Value {
 	reply.JoinTail()
 	return n.finish(reply)
 }
@@ -91,7 +91,7 @@ func TestNoMarkDependsOnWhereBundlesAreCut(t *testing.T) {
 			copies[i].cursor.Ticket = changes.Ticket(i+1)<<32 | changes.Ticket(uint32(copies[i].cursor.Ticket)+1)
 			marks = append(marks, alone.markPayload("{b}", copies[i].cursor))
 			alone.apply(alone.nextEntry(marks[len(marks)-1]), &reply)
-			pull, err := changes.ParsePull(alone.finishMark(&reply).Bytes)
+			pull, err := changes.ParsePull(alone.finishPull(&reply).Bytes)
 			alone.check(err)
 			copies[i].take(alone, pull)
 			members = int(pull.Members)
@@ -140,7 +140,7 @@ func (n *node) applyMarkedBundle(count int, member string, cursor changes.Cursor
 	}
 	n.bundlesTo(testPartition, entries, replies)
 	for pair := range slices.Chunk(replies, 2) {
-		reply := n.finishMark(&pair[1])
+		reply := n.finishPull(&pair[1])
 		pull, err := changes.ParsePull(reply.Bytes)
 		if n.check(err); reply.Kind != resp.Bulk {
 			n.t.Fatal(reply)

@@ -18,6 +18,10 @@ func pullChanges(c *run) {
 	cursor, err := changes.ParseCursor(c.args[2], c.args[3])
 	switch {
 	case !c.require(err == nil, command.ErrNotInteger):
+	case c.isOnlyCopy() && !c.Tx.Logged() && len(c.Body) == 0 && c.Tx.Key(c.args[1]).HasRing(): // an entry's reply may have to wait on the disk
+		pull, pieces := c.Tx.Key(c.args[1]).Lend(cursor)
+		c.replyInParts(pull.AppendHead, c.scratch[:0])
+		c.Tail = pieces
 	case c.isOnlyCopy():
 		pull := c.Tx.Key(c.args[1]).Pull(c.scratch, cursor)
 		c.replyInParts(pull.AppendHead, pull.List)

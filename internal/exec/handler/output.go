@@ -30,6 +30,8 @@ const (
 type Output struct {
 	Mode Mode
 	Body []byte
+	// Tail is that of a call.Reply.
+	Tail [][]byte
 	// Owner is the call's Tx, which may pause while a long reply grows.
 	Owner *values.Tx
 	// Limit, if set, bounds the reply of a call that writes. The caller must undo a call that passes it,

@@ -127,7 +127,7 @@ func (ln *Line) render(op *Call) error {
 		return ln.send(buffers.Segment{Data: op.shared, Shared: true})
 	}
 	switch {
-	case op.Reply.Tail != nil && !op.isError():
+	case op.Reply.Tail != nil && !op.rendered && !op.isError(): // a refusal may have taken its string's place
 		w.output = resp.RenderExtended(w.output, op.Reply.Body, op.Reply.Tail)
 	case !op.rendered:
 		w.output = buffers.Grow(append(w.output, op.shared...), len(op.Reply.Body))

@@ -51,9 +51,7 @@ func (ln *Line) noteReply(op *Call) {
 	e := ln.estimate(op.Write)
 	e.count--
 	op.countAtCopy(-1)
-	if e.size = max(len(op.Reply.Body), e.size-e.size/8-1); op.Reply.Tail != nil {
-		e.size = max(e.size, op.Reply.Bytes())
-	}
+	e.size = max(len(op.Reply.Body)+resp.TailBytes(op.Reply.Tail), e.size-e.size/8-1)
 	if op.pieces != nil { // each ties up memory in two processes until its turn comes
 		e.size = max(e.size, ln.worker.host.MaxPipelineBytes/piecewiseReplies)
 		op.Hold(pieceBytes)

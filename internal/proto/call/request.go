@@ -212,6 +212,9 @@ const (
 // Bytes is the memory that the reply takes.
 func (reply *Reply) Bytes() int { return len(reply.Body) + reply.Held }
 
+// SetTail sets the Tail of a reply that has no More.
+func (reply *Reply) SetTail(pieces [][]byte) { reply.Tail, reply.Held = pieces, resp.TailBytes(pieces) }
+
 // JoinTail moves the Tail into the Body.
 func (reply *Reply) JoinTail() {
 	if reply.Tail != nil {

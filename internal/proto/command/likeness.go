@@ -14,7 +14,7 @@ const mostLikeBytes = 512
 type Likeness struct {
 	flags payloadFlags
 	// start runs from the opcode to the end of the key.
-	start []byte
+	start, key []byte
 }
 
 // LikenessOf returns that of a call which has been decoded from a payload, and points into that. Most calls have none.
@@ -26,8 +26,8 @@ func (c *Call) LikenessOf(payload []byte) (_ Likeness, ok bool) {
 	}
 	in := wire.NewReader(c.Identity)
 	new(Command).decodeStart(&in)
-	in.Bytes()
-	return Likeness{flags, c.Identity[:len(c.Identity)-in.Len()]}, true
+	key := in.Bytes()
+	return Likeness{flags, c.Identity[:len(c.Identity)-in.Len()], key}, true
 }
 
 // Matches reports whether a payload that this release has encoded is like the others, and returns its request ID if they have one.
@@ -41,3 +41,12 @@ func (l *Likeness) Matches(payload []byte) (requestID []byte, ok bool) {
 	}
 	return requestID, bytes.HasPrefix(body, l.start)
 }
+
+// SuitsMark reports whether a payload is short, and has a request ID and nothing else around its command. The others must have IDs too.
+func (l *Likeness) SuitsMark(payload []byte) bool {
+	return l.flags&flagRequestID != 0 && len(payload) >= 2 && len(payload) <= mostLikeBytes &&
+		payload[0] == payloadVersion && payloadFlags(payload[1]) == flagWrites|flagRequestID
+}
+
+// HasKey reports whether a key is that of the others.
+func (l *Likeness) HasKey(key []byte) bool { return bytes.Equal(key, l.key) }

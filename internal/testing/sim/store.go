@@ -90,6 +90,9 @@ func (s *store) Admit(p clustermap.PartitionID, c *call.Call, _ int64, reply *ca
 // AdmitsID is never asked, since no operation is a score update.
 func (s *store) AdmitsID(clustermap.PartitionID, []byte, int64) bool { return false }
 
+// AdmitsMark is never asked either.
+func (s *store) AdmitsMark(clustermap.PartitionID, *call.Call, int64) bool { return false }
+
 func (s *store) NeedsTime(p clustermap.PartitionID, c *call.Call) bool {
 	s.mustBeIdle(p)
 	return s.operationIn(c.Payload).needsTime()
