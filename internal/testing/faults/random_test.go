@@ -87,8 +87,10 @@ func TestRandomFaults(t *testing.T) {
 
 func (r *rig) expectAuditsAgreed() {
 	for _, node := range r.Nodes {
-		if strings.Contains(node.Log(), "replicas hold different data") {
-			r.t.Errorf("an audit on %s found that replicas differ", node.Name)
+		for line := range strings.Lines(node.Log()) {
+			if strings.Contains(line, "replicas hold different data") {
+				r.t.Errorf("an audit on %s found that replicas differ: %s", node.Name, line)
+			}
 		}
 	}
 }
