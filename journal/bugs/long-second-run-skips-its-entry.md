@@ -6,7 +6,7 @@
 
 **Cause.** That fix marked the second run by clearing the flag that tells an entry from a read. A run that is too long for its first try starts again from the top, and with the flag cleared it did so as a plain read. A run that paused had the flag set again by its next slice, and could then take back a stop as before.
 
-**Fix.** The second run has a flag of its own, which is cleared however it ends.
+**Fix.** The second run has a flag of its own, which is [cleared with all else](try-leaves-its-conduct.md) if the entry starts again.
 
 **Cost.** None.
 

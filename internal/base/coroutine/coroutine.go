@@ -50,6 +50,8 @@ type Coroutine struct {
 	// trying says that the body runs on its caller's stack, and gaveUp that it could not finish there.
 	trying, gaveUp bool
 	checks         int
+	// mostTriedSteps is zero unless LimitTries has set it.
+	mostTriedSteps int
 	// carry is the body's own, from Detach until Attach.
 	carry Carrier
 	// away is the running goroutine's own, from then until it has heard of the Attach. That closes it.
@@ -93,7 +95,9 @@ func (c *Coroutine) Run(slice time.Duration, wake func()) (_ State, used time.Du
 // pause or wait panics with Stopped instead, and can then be run again from its start.
 func (c *Coroutine) Try(slice time.Duration) (finished bool, used time.Duration) {
 	c.until, c.trying, c.gaveUp, c.checks = slice, true, false, 0
-	c.startCredit(slice)
+	if c.startCredit(slice); c.mostTriedSteps > 0 {
+		c.credit = c.mostTriedSteps - 1
+	}
 	c.body()
 	c.trying = false
 	if c.checks == 0 {
@@ -101,6 +105,9 @@ func (c *Coroutine) Try(slice time.Duration) (finished bool, used time.Duration)
 	}
 	return !c.gaveUp, now() - (c.until - slice)
 }
+
+// LimitTries has each Try give up at a certain step, or with 0 as usual. The clock decides that otherwise, so a test could not choose.
+func (c *Coroutine) LimitTries(step int) { c.mostTriedSteps = step }
 
 func (c *Coroutine) startCredit(slice time.Duration) {
 	c.refill = int(min(slice/stepTime, stepsPerCheck))
@@ -147,7 +154,7 @@ func (c *Coroutine) pauseIfDue() {
 	}
 	c.credit = c.refill
 	c.checks++
-	if now() >= c.until || c.trying && c.checks > mostTriedChecks {
+	if now() >= c.until || c.trying && (c.checks > mostTriedChecks || c.mostTriedSteps > 0) {
 		c.LeaveTry()
 		c.handBack(Paused)
 	}

@@ -42,7 +42,7 @@ type execution struct {
 	eventBuffers
 }
 
-// A task is the call that an execution runs, and what has become of it.
+// A task is the call that an execution runs.
 type task struct {
 	partition *values.Partition
 	call      *call.Call
@@ -50,7 +50,15 @@ type task struct {
 	// logged tells an entry from a read, of which entry has only the time.
 	logged bool
 	entry  call.Entry
-	tx     *values.Tx // nil unless it is open
+	// readSeed is drawn before a read's first run. If each run drew its own, the picks that are slow to find would come up less often.
+	readSeed uint64
+	runState
+}
+
+// runState is all that one run of a task has noted. A run that gives up its Try must leave none of it to the next:
+// where that happens depends on the clock, so replicas differ in it.
+type runState struct {
+	tx *values.Tx // nil unless it is open
 
 	needsLog, overGrant, stopped, metLock, metLimit, mistimed, lacksAnswers, lacksScript bool
 	// isProvisional says that the call has taken a lock in place of running, and scriptHasPopped is for isRevocableAtLevel6.
@@ -119,6 +127,7 @@ func (x *execution) proceed(slice *call.Slice, fresh bool) (call.Progress, error
 		if finished {
 			return x.finish(fresh)
 		}
+		x.runState = runState{}
 	}
 	state, used := x.coroutine.Run(slice.Time-slice.Used, slice.Wake)
 	slice.Used += used

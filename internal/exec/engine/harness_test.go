@@ -3,6 +3,7 @@ package engine_test
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"testing"
@@ -41,6 +42,8 @@ type node struct {
 	woken    chan struct{}
 	// betweenSlices, if set, runs off the core while a call is unfinished.
 	betweenSlices func()
+	// triedSteps, if set, chooses the step at which a call gives up its first try.
+	triedSteps func() int
 	// aroundPosted, if set, runs the work that the store posts to the core.
 	aroundPosted func(work func())
 
@@ -151,7 +154,7 @@ func (n *node) applyTo(id clustermap.PartitionID, entry call.Entry, c *call.Call
 
 // applyWhole and readWhole run a call to its end. Call them on the core, which they give up between slices.
 func (n *node) applyWhole(id clustermap.PartitionID, entry *call.Entry, c *call.Call, reply *call.Reply) error {
-	for {
+	for n.limitTries(); ; {
 		progress, err := n.engine.Apply(id, entry, c, reply, &n.slice)
 		if !progress.Unfinished() {
 			n.record(id, *entry)
@@ -162,13 +165,25 @@ func (n *node) applyWhole(id clustermap.PartitionID, entry *call.Entry, c *call.
 }
 
 func (n *node) readWhole(id clustermap.PartitionID, c *call.Call, now int64, reply *call.Reply) (answered bool) {
-	for {
+	for n.limitTries(); ; {
 		progress := n.engine.Read(id, c, now, reply, &n.slice)
 		if !progress.Unfinished() {
 			return progress == call.Finished
 		}
 		n.leaveCore(progress)
 	}
+}
+
+func (n *node) limitTries() {
+	if n.triedSteps != nil {
+		n.engine.LimitTries(n.triedSteps())
+	}
+}
+
+// preemptAtRandom has each call give up its first try at some step, if it gets that far.
+func (n *node) preemptAtRandom(seed uint64) {
+	r := rand.New(rand.NewPCG(seed, 5))
+	n.triedSteps = func() int { return 1 + r.IntN(2<<r.IntN(9)) }
 }
 
 func (n *node) wake() {

@@ -55,6 +55,8 @@ func newSmallCluster(t *testing.T, r *rand.Rand) *smallCluster {
 		return newBlankNode(t, engine.Options{Packing: packing, Store: records.Options{Memory: memory, FS: errorfs.Wrap(vfs.NewMem(), slowFiles)}})
 	}
 	c := &smallCluster{Rand: r, t: t, now: startTime, primary: replica(64 << 20), backup: replica(oneOf[int64](r, 4<<20, 64<<20))}
+	c.primary.preemptAtRandom(1)
+	c.backup.preemptAtRandom(2)
 	c.logEverywhere(call.SettingsPayload(newestSettings))
 	c.logEverywhere(call.GrantPayload(clustermap.DiskGrant{Growth: 1 << 40, Spare: 1 << 40}))
 	return c

@@ -132,3 +132,15 @@ func TestEntriesOfTheFirstReleaseKeepTheirPicks(t *testing.T) {
 		t.Errorf("the replies hash to %#x", got)
 	}
 }
+
+// A read starts again if its first try takes too long or needs the disk, which depends on what it has picked.
+func TestRandomPicksAreUniformAlthoughSomeStartAgain(t *testing.T) {
+	t.Parallel()
+	n, names, wins := newNode(t, engine.Options{}), clusteredNames(400), map[string]int{}
+	n.fill("SADD", "set", len(names), func(i int) []string { return names[i : i+1] })
+	n.triedSteps = func() int { return 100 }
+	for range 10_000 {
+		wins[n.do("SRANDMEMBER set").Text()]++
+	}
+	expectFair(t, names, wins)
+}

@@ -28,7 +28,9 @@ func (e *Engine) Read(id clustermap.PartitionID, c *call.Call, now int64, reply 
 		}
 	}
 	x, fresh := e.executionFor(id, c, reply)
-	x.entry.Time = now
+	if x.entry.Time = now; fresh {
+		x.readSeed = rand.Uint64()
+	}
 	progress, err := x.proceed(slice, fresh)
 	if err != nil {
 		slog.Error("a read failed", "partition", id, "error", err)
@@ -44,7 +46,7 @@ func (x *execution) read() {
 	if x.needsLog {
 		return
 	}
-	x.scope = handler.Scope{Tx: tx, Partition: p, Now: max(now, tx.Time()), Seed: rand.Uint64()}
+	x.scope = handler.Scope{Tx: tx, Partition: p, Now: max(now, tx.Time()), Seed: x.readSeed}
 	x.repeatDraw()
 	x.out = handler.Output{Mode: modeFor(x.reply), Body: x.reply.Body, Owner: tx}
 	x.execute(x.call)

@@ -14,8 +14,8 @@ func (x *execution) readAgain(c *call.Call, seed uint64, stored []byte) {
 	x.out = handler.Output{Mode: handler.Streamed, Body: x.out.Body[:0], Owner: x.tx}
 	x.scope.Seed = seed // so that a script takes the same course
 	x.isRereading = true
-	defer func() { x.isRereading = false }() // also if the run leaves its Try, and the entry starts again
 	x.execute(c)
+	x.isRereading = false
 	if x.metLock || x.lacksAnswers {
 		x.metLock, x.lacksAnswers, c.LockedKey, x.reply.Inquiry, x.reply.PutOff = false, false, nil, nil, false
 		x.out.Discard()

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/coroutine"
@@ -150,7 +151,7 @@ func (d *Speculator) addAccess(cmd *command.Command) {
 // try runs a read in the mirror, and reports whether that has made its whole reply.
 func (d *Speculator) try(c *call.Call, reply *call.Reply, now int64, patience time.Duration) (isWhole bool, used time.Duration) {
 	x := d.execution
-	x.task = task{partition: d.mirror.Partition, call: c, reply: reply, entry: call.Entry{Time: now}}
+	x.task = task{partition: d.mirror.Partition, call: c, reply: reply, entry: call.Entry{Time: now}, readSeed: rand.Uint64()}
 	finished, used := x.coroutine.Try(patience)
 	progress, err := x.finish(true)
 	x.idle = x.idle[:0] // the speculator keeps its one execution

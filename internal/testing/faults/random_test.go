@@ -90,6 +90,7 @@ func (r *rig) expectAuditsAgreed() {
 		for line := range strings.Lines(node.Log()) {
 			if strings.Contains(line, "replicas hold different data") {
 				r.t.Errorf("an audit on %s found that replicas differ: %s", node.Name, line)
+				break // later audits only repeat it
 			}
 		}
 	}
