@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	edgeReviewInterval = 100 * time.Millisecond
 	// cutOffAfter is how long a primary that the map calls active may go unreached. It outlasts the start of a failover.
 	cutOffAfter = 2 * time.Second
+	// keepDelistedFor is how long an edge keeps its copies while the slot is short of edges. One that was only paused is listed again.
+	keepDelistedFor = 30 * time.Second
 )
 
 // An edge is the node's work for the hot slots that list it: a gateway of its own, and what it tells the controllers of that.
@@ -34,8 +37,9 @@ type edge struct {
 	// room is the memory that the node's own data leaves for copies, which take copyBytes. It has none while it has no duty.
 	room, copyBytes atomic.Int64
 	hasDuty         atomic.Bool
-	// duties belongs to review.
-	duties map[clustermap.Slot]*edgeDuty
+	// duties belongs to review, and so does listedAt, which says when the map last had each key that is kept.
+	listedAt map[string]time.Time
+	duties   map[clustermap.Slot]*edgeDuty
 	// So does others, which has the other edges while the controllers are not heard.
 	others map[clustermap.NodeID]*watched
 }
@@ -61,7 +65,7 @@ type watched struct {
 }
 
 func (n *Node) newEdge() (*edge, error) {
-	e := &edge{node: n, hasMap: make(chan struct{}, 1), duties: map[clustermap.Slot]*edgeDuty{}}
+	e := &edge{node: n, hasMap: make(chan struct{}, 1), duties: map[clustermap.Slot]*edgeDuty{}, listedAt: map[string]time.Time{}}
 	e.reports.Store(new([]control.EdgeReport))
 	e.noteSortedSets(0)
 	var err error
@@ -213,21 +217,27 @@ func (e *edge) silentEdges(ctx context.Context, layout *clustermap.Map, isMapSta
 
 // keepCopies has the gateway keep those that the map asks of it, and returns their states.
 func (e *edge) keepCopies(layout *clustermap.Map) map[string]keeper.Status {
-	sources, hasDuty := map[string]string{}, false
+	sources, hasDuty, now := map[string]string{}, false, time.Now()
 	for _, hot := range layout.Hot {
 		own, isListed := hot.Edge(e.node.self.Node)
-		if !isListed {
-			continue
+		if isListed {
+			e.use()
+			hasDuty = true
 		}
-		e.use()
-		hasDuty = true
+		mayReturn := len(hot.Edges) < hot.Wanted && layout.PartitionOf(hot.Slot).Primary().Node != e.node.self.Node
 		for _, key := range hot.Keys {
+			if isListed {
+				e.listedAt[string(key)] = now
+			} else if !mayReturn || now.Sub(e.listedAt[string(key)]) >= keepDelistedFor {
+				continue
+			}
 			if sources[string(key)] = ""; own.Source != 0 {
 				sources[string(key)] = layout.Node(own.Source).ClientAddr
 			}
 		}
 	}
-	e.hasDuty.Store(hasDuty)
+	maps.DeleteFunc(e.listedAt, func(key string, _ time.Time) bool { _, isKept := sources[key]; return !isKept })
+	e.hasDuty.Store(hasDuty || len(sources) > 0)
 	return e.gateway.Keep(sources)
 }
 

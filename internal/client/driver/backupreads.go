@@ -96,7 +96,7 @@ func (q *partitionQueue) chooseConn(r *request) *conn {
 	c := q.client
 	q.atBackup, q.edgesIn = false, c.edges.edition
 	if edge := c.edges.edgeFor(r); edge != "" {
-		return c.connFor(edge, connKind{edge: true})
+		return c.connToEdge(edge, r)
 	}
 	wanted := q.key == keyOfQueue(backupStream, q.partition) && c.reads.share > 0 || q.key.isOfStream() && c.reads.draw(r, q.partition)
 	address := c.router.primary(q.partition)

@@ -1,11 +1,14 @@
 package driver
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -15,7 +18,7 @@ import (
 // A hot slot may have edges: nodes that serve it as a gateway would, so that its primary has few clients. With
 // Options.UsesEdges, the client asks now and then which edge is its own and which its spare, and sends the slot's
 // ordinary requests there, on a connection of their own. If both fail it goes to the primary.
-// An edge sits out a failover for its clients. So they leave it only if it stops answering, or gives up itself.
+// An edge sits out a failover for its clients. So they leave it only if it stops answering, gives up itself, or is no longer named.
 
 const (
 	// A client asks every edgesInterval, in a packet that it sends anyway, or every edgesRefusedInterval if the cluster has no such thing.
@@ -28,6 +31,8 @@ const (
 	edgePatience = 3
 )
 
+var errEdgeRests = errors.New("the edge was slow, and the client has been given another")
+
 // edgeStream names the queues of the requests of no stream that go to an edge.
 const edgeStream = backupStream - 1
 
@@ -38,11 +43,40 @@ type edgeRoutes struct {
 	// edition counts the changes to those two.
 	edition int
 	due     instant
+	// asked and answered are the numbers of the latest question, and of the latest that has had its answer.
+	asked, answered int
 }
 
 // suitsEdge leaves to the primary what needs a word with it, or is too large to pass through another node.
 func (r *request) suitsEdge() bool {
-	return r.kind == ordinary && r.keys > 0 && !r.bulk && !r.taking.Takes
+	return r.kind == ordinary && (r.keys > 0 || r.edgeWatch() != nil) && !r.bulk && !r.taking.Takes
+}
+
+// An EdgeWatch is for a benchmark. It notes where a client sends a hot slot's requests, and has those without a key follow them.
+type EdgeWatch struct{ address atomic.Pointer[string] }
+
+type edgeWatchKey struct{}
+
+// Context returns the one that the requests must have.
+func (w *EdgeWatch) Context() context.Context {
+	return context.WithValue(context.Background(), edgeWatchKey{}, w)
+}
+
+// Edge returns the address of the last one that was used, or "".
+func (w *EdgeWatch) Edge() string { return *cmp.Or(w.address.Load(), new(string)) }
+
+func (r *request) edgeWatch() *EdgeWatch {
+	w, _ := r.ctx.Value(edgeWatchKey{}).(*EdgeWatch)
+	return w
+}
+
+// connToEdge is for a run that begins with r.
+func (c *Client) connToEdge(address string, r *request) *conn {
+	edge := c.connFor(address, connKind{edge: true})
+	if w := r.edgeWatch(); w != nil {
+		w.address.Store(&edge.address)
+	}
+	return edge
 }
 
 // edgeFor returns the address of the edge to which a request should go, or "".
@@ -79,15 +113,54 @@ func (q *partitionQueue) mayFollowInRun(r *request) bool {
 
 // askForEdges adds the question to what the connection is about to send, if it is due.
 func (c *conn) askForEdges(now instant) {
-	client := c.client
-	if !client.options.UsesEdges || client.options.RedisCluster || now < client.edges.due || client.router.routes == nil {
+	client, e := c.client, &c.client.edges
+	if !client.options.UsesEdges || client.options.RedisCluster || now < e.due || client.router.routes == nil {
 		return
 	}
-	if client.edges.due = now + edgesInterval; len(client.edges.bySlot) > 0 {
-		client.edges.due = now + ownEdgeInterval
+	if e.due = now + edgesInterval; len(e.bySlot) > 0 {
+		e.due = now + ownEdgeInterval
 	}
 	client.identity.lot.CompareAndSwap(0, 1+rand.Int64N(1<<62))
-	c.ask(resp.AppendCommand(nil, "TALLOW", "EDGES", strconv.FormatInt(client.identity.lot.Load(), 10)), client.takeEdges)
+	if c.edge && e.answered < e.asked { // an edge that is far behind would be the last to say that it rests
+		c = cmp.Or(c.spare(), c)
+	}
+	e.asked++
+	number := e.asked
+	c.ask(resp.AppendCommand(nil, "TALLOW", "EDGES", strconv.FormatInt(client.identity.lot.Load(), 10)), func(reply Reply, err error) {
+		if number > e.answered {
+			e.answered = number
+			client.takeEdges(reply, err)
+		}
+	})
+}
+
+// spare returns the connection to another of the client's edges, or nil.
+func (c *conn) spare() *conn {
+	for _, addresses := range c.client.edges.bySlot {
+		if len(addresses) > 1 && addresses[0] == c.address {
+			return c.client.connFor(addresses[1], connKind{edge: true})
+		}
+	}
+	return nil
+}
+
+// isWorthLeaving reports whether the connection has kept a request waiting for long, and all that it has can be sent again.
+func (c *conn) isWorthLeaving(now instant) (isSlow bool) {
+	for _, q := range c.client.queues {
+		if q.conn != c {
+			continue
+		}
+		for r := range q.requests.all {
+			if r.state != inFlight {
+				continue
+			}
+			if r.abortCause != nil || r.isWrite() && r.idKind == noID {
+				return false
+			}
+			isSlow = isSlow || now-r.attempt.sentAt >= c.client.options.QuietAfter
+		}
+	}
+	return isSlow
 }
 
 func (c *Client) takeEdges(reply Reply, err error) {
@@ -112,8 +185,12 @@ func (c *Client) takeEdges(reply Reply, err error) {
 		e.edition++
 	}
 	for address, conn := range c.edgeConns {
-		if !listed[address] && conn.owed.count == 0 {
+		switch {
+		case listed[address]:
+		case conn.owed.count == 0:
 			conn.fail(ErrClosed)
+		case len(listed) > 0 && conn.isWorthLeaving(now): // new requests would wait until its backlog is gone
+			conn.fail(errEdgeRests)
 		}
 	}
 }

@@ -80,6 +80,69 @@ func TestClientLeavesOnlyAnEdgeThatIgnoresPings(t *testing.T) {
 	write.wantReply(t, ":7")
 }
 
+// setEdges has the cluster name some of its nodes for the key "hot", and the client ask again with its next batch.
+func setEdges(f *fakeCluster, c *Client, nodes ...int) {
+	f.mu.Lock()
+	f.edges = fmt.Sprintf("*1\r\n*%d\r\n:%d", 1+len(nodes), clustermap.SlotOf("hot"))
+	for _, node := range nodes {
+		f.edges += "\r\n+" + f.nodes[node].address
+	}
+	f.mu.Unlock()
+	c.mu.Lock()
+	defer c.unlock()
+	c.edges.due = 0
+	for _, q := range c.queues {
+		for r := range q.requests.all {
+			r.attempt.sentAt -= c.options.QuietAfter
+		}
+	}
+}
+
+func TestClientTakesItsBacklogFromAnEdgeThatRestsAndDoesNotSaySo(t *testing.T) {
+	t.Parallel()
+	f, c := clientWithEdges(t, Options{QuietAfter: time.Hour})
+	stream := c.Stream()
+	first, second := send(t, stream, "INCR", "hot"), send(t, stream, "DECR", "hot")
+	held := []call{f.nodes[1].expect("INCR hot"), f.nodes[1].expect("DECR hot")}
+	f.nodes[1].muted.Store(held[0].socket, true)
+	testcluster.Eventually(t, func() error {
+		setEdges(f, c, 2)
+		c.mu.Lock()
+		defer c.unlock()
+		if edge := c.edgeConns[f.nodes[1].address]; edge != nil {
+			edge.ping()
+			return errors.New("the client stays")
+		}
+		return nil
+	})
+	for _, again := range held {
+		f.nodes[2].expect(again.String()).reply(":7")
+	}
+	first.wantReply(t, ":7")
+	second.wantReply(t, ":7")
+}
+
+func TestWriteWithoutAnIDIsAwaitedAtAnEdgeThatRests(t *testing.T) {
+	t.Parallel()
+	f, c := clientWithEdges(t, Options{QuietAfter: time.Hour, NoRequestIDs: true})
+	write := send(t, c.Caller, "INCR", "hot")
+	held := f.nodes[1].expect("INCR hot")
+	setEdges(f, c, 2)
+	read := send(t, c.Caller, "GET", "cold")
+	f.nodes[0].expect("GET cold").reply(":1")
+	read.wantReply(t, ":1")
+	testcluster.Eventually(t, func() error {
+		c.mu.Lock()
+		defer c.unlock()
+		if edges := c.edges.bySlot[clustermap.SlotOf("hot")]; len(edges) != 1 {
+			return fmt.Errorf("the client's edges are %v", edges)
+		}
+		return nil
+	})
+	held.reply(":7")
+	write.wantReply(t, ":7")
+}
+
 func TestSpacedBatchesKeepTheirRateUnlessTheyAreFull(t *testing.T) {
 	t.Parallel()
 	const gap, batches = 10 * time.Millisecond, 4 * spacingBurst

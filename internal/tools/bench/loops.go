@@ -52,9 +52,9 @@ func (l *goLoop) newSender(netip.Addr) (sender, error) {
 		own = own.SiblingOn(l.events, l.options.RESP3) // the first has no connections to close
 	}
 	if l.impatient {
-		return &resender{sender: goSender{own}}, err
+		return &resender{sender: newGoSender(own)}, err
 	}
-	return goSender{own}, err
+	return newGoSender(own), err
 }
 
 func (l *goLoop) start(work func()) {

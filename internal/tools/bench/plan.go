@@ -42,7 +42,7 @@ type Plan struct {
 	MaxBacklog time.Duration
 	// MaxP99, if set, ends the run once so many operations have taken longer that its p99 must.
 	MaxP99 time.Duration
-	// Echo has each operation's primary send the command back unread. That times
+	// Echo has each operation's primary or edge send the command back unread. That times
 	// the network, the generator and the nodes' sockets, without the store.
 	Echo bool
 	// ReconnectAfter, if set, is when all game servers start afresh, without connections or routes.

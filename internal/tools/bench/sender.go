@@ -4,10 +4,12 @@ import (
 	"context"
 
 	"lanternfall.example/tallow/client"
+	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/tools/bench/fleet"
 	"lanternfall.example/tallow/internal/tools/bench/stock"
+	"lanternfall.example/tallow/internal/tools/bench/workload"
 )
 
 // A message is a command for a sender. Its owner reuses it, but only once it has been answered.
@@ -32,7 +34,23 @@ type sender interface {
 }
 
 // goSender is Tallow's own client.
-type goSender struct{ *client.Client }
+type goSender struct {
+	*client.Client
+	edges *driver.EdgeWatch
+	ctx   context.Context
+}
+
+func newGoSender(c *client.Client) goSender {
+	edges := new(driver.EdgeWatch)
+	return goSender{c, edges, edges.Context()}
+}
+
+func (s goSender) Primary(key string) string {
+	if edge := s.edges.Edge(); edge != "" && key == workload.BoardKey {
+		return edge
+	}
+	return s.Client.Primary(key)
+}
 
 func (s goSender) Resends() uint64 { return s.Stats().Resends }
 
@@ -41,7 +59,7 @@ func (s goSender) send(m *message, done client.Callback) {
 	if len(m.id) > 0 {
 		caller = caller.Once(string(m.id))
 	}
-	caller.Send(context.Background(), done, m.command...)
+	caller.Send(s.ctx, done, m.command...)
 }
 
 // stockSender imitates a Redis library.
