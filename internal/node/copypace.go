@@ -26,7 +26,7 @@ const (
 
 // A sign is strained above twice its usual level plus its margin. Each is well below that at which a node limps.
 var strainMargins = vitals.Levels{
-	vitals.Frozen: 0.03, vitals.Queued: 0.2, vitals.SyncWait: 0.0015, vitals.Delay: 0.0005, vitals.Loss: 0.0005,
+	vitals.Frozen: 0.03, vitals.Queued: 0.2, vitals.SyncWait: 0.0015, vitals.Delay: 0.0005, vitals.Loss: 0.0005, vitals.Withheld: 0.05,
 }
 
 // A copyLimiter holds one direction of a node's copies to a rate.

@@ -70,6 +70,7 @@ func (n *Node) measureCPU() control.CPU {
 	use, spun := n.cpu.Measure(), n.loop.Spun()
 	spinning := min(float64(spun-n.spunAtMeasure)/float64(usageInterval), use.Own)
 	n.spunAtMeasure = spun
+	n.meters.hasIdleCore.Store(use.Idle >= 1)
 	return control.CPU{Used: use.Own - spinning, Spun: spinning, Idle: use.Idle}
 }
 

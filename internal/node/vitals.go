@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/proto/clustermap"
@@ -15,10 +16,13 @@ type meters struct {
 	cpu   cpuwait.Meter
 	syncs syncMeter
 	flood floodMeter
+	// hasIdleCore says that the machine has lately had one.
+	hasIdleCore atomic.Bool
 	// The rest belongs to the core.
 	turns   time.Duration // the total length of the period's turns that had a tick
 	ticks   int
-	written int64 // by the log, up to the last period
+	busy    time.Duration // the core's, up to the last period
+	written int64         // by the log, up to the last period
 }
 
 // syncMeter weighs each sync by its length, since a long one keeps more writes waiting.
@@ -65,7 +69,10 @@ func (n *Node) examineSelf(ctx context.Context) {
 		n.OnCore(func() {
 			before := n.host.Stats().Limp
 			n.countPackets()
-			n.host.Examine(n.sample(cpu))
+			sample := n.sample(cpu)
+			n.host.Examine(sample)
+			// A trial must take nothing from clients, nor mistake the node's own threads for others.
+			n.meters.cpu.MakesTrials.Store(n.host.WantsTrials() && n.meters.hasIdleCore.Load() && sample.Unused >= sample.Length)
 			n.logLimp(before)
 			n.copier.pace.observe(n.host.Stats().Vitals, cpu.Length)
 		})
@@ -77,6 +84,7 @@ func (n *Node) sample(cpu cpuwait.Reading) vitals.Sample {
 	sample := vitals.Sample{
 		Length: cpu.Length, Frozen: cpu.Frozen, Ran: cpu.Ran, Queued: cpu.Queued,
 		Used: cpu.Used, Unused: time.Duration(n.cores)*cpu.Length - cpu.Used,
+		Busy: n.busy - m.busy, Tried: cpu.Tried, Withheld: cpu.Withheld,
 		SyncWait: max(m.syncs.take(), log.SyncingFor), Logged: log.AppendedBytes - m.written, Flooded: m.flood.left > 0,
 	}
 	if n.diskIsHung() {
@@ -87,7 +95,7 @@ func (n *Node) sample(cpu cpuwait.Reading) vitals.Sample {
 	} else {
 		sample.Turn = m.turns / time.Duration(m.ticks)
 	}
-	m.turns, m.ticks, m.written = 0, 0, log.AppendedBytes-log.PendingBytes
+	m.turns, m.ticks, m.busy, m.written = 0, 0, n.busy, log.AppendedBytes-log.PendingBytes
 	return sample
 }
 
@@ -111,6 +119,6 @@ func (n *Node) logLimp(before clustermap.Bar) {
 	default:
 		levels := stats.Vitals
 		n.logger.Warn("much slower than its peers", "reason", stats.Limp, "frozen_share", levels[vitals.Frozen], "queued_ratio", levels[vitals.Queued],
-			"sync_seconds", levels[vitals.SyncWait], "delay_seconds", levels[vitals.Delay], "loss_share", levels[vitals.Loss])
+			"sync_seconds", levels[vitals.SyncWait], "delay_seconds", levels[vitals.Delay], "loss_share", levels[vitals.Loss], "withheld_share", levels[vitals.Withheld])
 	}
 }

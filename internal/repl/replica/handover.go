@@ -46,14 +46,38 @@ func (r *Replica) leeway() int {
 	return min(1+int((h.now-since)/(2*h.tuning.Resend)), broken.If("a handover's bounds never grow", 1, mostLeeway))
 }
 
-// successor returns the follower to hand over to, if it is fit to take over.
-func (r *Replica) successor() *follower {
+// successor returns the follower to hand over to, if it is fit to take over. The controllers know only who is barred, so a
+// primary that leaves for its limp passes over their choice if another backup is clearly better, and that one is not.
+func (r *Replica) successor() (chosen *follower) {
+	if r.config.Successor == 0 {
+		return nil
+	}
 	for _, f := range r.lead.followers {
 		if f.peer.member.Node == r.config.Successor && f.inStep() && !f.peer.suspected {
+			chosen = f
+		}
+	}
+	if chosen == nil || !r.host.limps() || !r.mayStay() || r.isClearlyBetter(chosen) {
+		return chosen
+	}
+	for _, f := range r.lead.followers {
+		assigned, _ := r.config.Replica(f.peer.member.Node)
+		if f.ready() && r.isClearlyBetter(f) && !assigned.Leaving && !r.host.clusterMap.Node(assigned.Node).Yields() {
 			return f
 		}
 	}
-	return nil
+	return chosen
+}
+
+func (r *Replica) isClearlyBetter(f *follower) bool {
+	return r.host.vitals.IsClearlyBetter(&f.peer.link)
+}
+
+// mayStay reports whether nothing but a bar for slowness makes the primary yield.
+func (r *Replica) mayStay() bool {
+	self := r.host.clusterMap.Node(r.host.self.Node)
+	assigned, _ := r.config.Replica(self.ID)
+	return self.Bar.IsLimp() && !self.Stopping && !assigned.Leaving
 }
 
 // nearlyApplied reports whether a successor has little left to apply.
@@ -83,14 +107,16 @@ func (r *Replica) awaitsGateways() bool {
 }
 
 // mayStartHandover reports whether the successor is near enough for the pause to be short. A primary that limps goes at
-// once, unless its successor would be no better.
+// once, unless its successor would be no better. If its limp ends meanwhile, and the partition is to be its own, it stays.
 func (r *Replica) mayStartHandover() bool {
 	f := r.successor()
 	switch {
 	case f == nil || !f.nearlyApplied():
 		return false
 	case r.host.limps():
-		return !f.peer.ailing()
+		return !f.peer.ailing() && (!r.mayStay() || r.isClearlyBetter(f))
+	case r.mayStay() && r.config.Replicas[0].Node == r.host.self.Node:
+		return false
 	case f.unready, r.awaitsGateways():
 		return false
 	}
@@ -185,7 +211,7 @@ func (r *Replica) finishHandover() {
 	}
 	drained := f.synced == end && r.IsIdle()
 	if drained || r.host.limps() && f.sent == end {
-		r.resign(r.config.Successor, control.HandedOver)
+		r.resign(f.peer.member.Node, control.HandedOver)
 	}
 }
 

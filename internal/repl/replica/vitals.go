@@ -18,9 +18,13 @@ func (h *Host) Examine(sample vitals.Sample) {
 		}
 	}
 	before := h.vitals.Limp()
+	h.vitals.HasLevel7 = h.clusterMap.Level >= clustermap.Level7
 	h.vitals.Examine(h.now, sample, links)
 	h.reportNow = h.reportNow || h.vitals.Limp() != before
 }
+
+// WantsTrials is [vitals.Monitor.WantsTrials].
+func (h *Host) WantsTrials() bool { return h.vitals.WantsTrials() }
 
 // CountPackets adds to the packets that the node has sent to member.
 func (h *Host) CountPackets(member clustermap.Member, packets vitals.Packets) {

@@ -18,6 +18,9 @@ const (
 	mostPerPeriod = 2 * Period
 	// Evidence fades this many times slower through periods that show nothing.
 	blindFading = 5
+	// A handover has a cost too, so a limp must also have done leastHarm: its time, weighted by how many times its limit the excess was.
+	// A grave one has that with its evidence. One that is a third over its limit takes 2 s, and most of those end sooner.
+	leastHarm = 7 * Period
 )
 
 const (
@@ -32,14 +35,18 @@ const (
 
 // A Monitor judges one node. Its zero value is ready.
 type Monitor struct {
-	evidence [signs]time.Duration
-	limps    [signs]bool
+	// HasLevel7 says that the peers can read all of a Pulse.
+	HasLevel7 bool
+
+	evidence, harm [signs]time.Duration
+	limps          [signs]bool
 
 	peaks      Levels
 	measuredAt [signs]time.Duration
 	turn       time.Duration
 
-	crowd crowd
+	crowd  crowd
+	trials trials
 	// probeEvery is the spacing of probes on each idle link, or zero if none are wanted.
 	probeEvery time.Duration
 }
@@ -55,15 +62,19 @@ func (m *Monitor) Examine(now time.Duration, sample Sample, links []*Link) {
 		}
 	}
 	m.crowd.observe(sample, live)
-	for i, level := range sample.levels(live, m.Crowding()) {
+	levels := sample.levels(live, m.Crowding())
+	levels[Withheld] = m.trials.observe(now, sample, live)
+	for i, level := range levels {
 		sign := Sign(i)
 		usual, known := usualLevel(live, sign)
 		limit, limped := limits[sign], m.limps[sign]
-		standsOut := level > broken.If("a node that limps is not compared with its peers", 0, limit.ratio*usual)+limit.margin
+		most := limit.over(broken.If("a node that limps is not compared with its peers", 0, usual))
+		standsOut, harms := level > most, sample.harms(sign) && (sign != Withheld || m.trials.isSaturated())
 		switch {
-		case level == unmeasured || !known || standsOut && !sample.harms(sign):
+		case level == unmeasured || !known || standsOut && !harms:
 			m.weigh(sign, -sample.Length/blindFading)
 		case standsOut:
+			m.harm[sign] = min(m.harm[sign]+time.Duration((level/most-1)*float64(min(sample.Length, mostPerPeriod))), leastHarm)
 			m.weigh(sign, min(sample.Length, mostPerPeriod))
 		default:
 			m.weigh(sign, -sample.Length)
@@ -81,8 +92,10 @@ func (m *Monitor) Examine(now time.Duration, sample Sample, links []*Link) {
 
 func (m *Monitor) weigh(sign Sign, change time.Duration) {
 	evidence := min(max(m.evidence[sign]+change, 0), mostEvidence)
-	m.evidence[sign] = evidence
-	m.limps[sign] = evidence >= limpingFrom || m.limps[sign] && evidence > 0
+	if m.evidence[sign] = evidence; evidence == 0 {
+		m.harm[sign] = 0
+	}
+	m.limps[sign] = evidence >= limpingFrom && m.harm[sign] == leastHarm || m.limps[sign] && evidence > 0
 }
 
 // usualLevel returns the median of the peers' levels, or the higher of the two in the middle.
@@ -106,6 +119,17 @@ func (m *Monitor) Limp() clustermap.Bar {
 		return limits[sign].bar
 	}
 	return clustermap.NoBar
+}
+
+// IsClearlyBetter reports whether the peer of a link is well, and would be free of what this node limps for. An idle peer may be
+// as slow and not limp, since it keeps nobody waiting.
+func (m *Monitor) IsClearlyBetter(link *Link) bool {
+	for sign, limps := range m.limps {
+		if theirs := link.heard.Levels[sign]; limps && theirs != unmeasured && m.peaks[sign] <= limits[sign].over(theirs) {
+			return false
+		}
+	}
+	return link.Condition() == Well
 }
 
 // Condition returns what the node tells its peers.

@@ -19,6 +19,19 @@ type Pulse struct {
 	Levels     Levels
 	// Packets counts what the sender has sent to the receiver, probes aside.
 	Packets Packets
+	// Only a pulse that IsLong has AsksForTrials, and the level of Withheld. It needs level 7.
+	IsLong, AsksForTrials bool
+}
+
+// These bits travel with the condition.
+const longBit, trialsBit = 1 << 5, 1 << 6
+
+// carried returns the levels that travel.
+func (p *Pulse) carried() []float64 {
+	if p.IsLong {
+		return p.Levels[:]
+	}
+	return p.Levels[:Withheld]
 }
 
 // Condition is what a node's peers need to know of its verdict.
@@ -45,6 +58,7 @@ func (m *Monitor) Pulse(now time.Duration, link *Link) (pulse Pulse, due bool) {
 	}
 	link.pulsedAt = now
 	pulse = Pulse{Sent: now, Turn: m.turn, Condition: m.Condition(), Levels: m.Levels(now), Packets: link.told}
+	pulse.IsLong, pulse.AsksForTrials = m.HasLevel7, m.HasLevel7 && now < m.trials.askUntil
 	if link.heard.Sent != 0 {
 		pulse.Echo = link.heard.Sent + now - link.heardAt
 	}
@@ -56,8 +70,15 @@ const levelUnit = 1e-6
 
 // AppendTo encodes p as varints: sent | echo | turn | condition | packets sent | packets lost | level...
 func (p *Pulse) AppendTo(dst []byte) []byte {
-	dst = wire.AppendUint(dst, uint64(p.Sent), uint64(p.Echo), uint64(p.Turn), uint64(p.Condition), p.Packets.Sent, p.Packets.Lost)
-	for _, level := range p.Levels {
+	condition := uint64(p.Condition)
+	if p.IsLong {
+		condition |= longBit
+	}
+	if p.AsksForTrials {
+		condition |= trialsBit
+	}
+	dst = wire.AppendUint(dst, uint64(p.Sent), uint64(p.Echo), uint64(p.Turn), condition, p.Packets.Sent, p.Packets.Lost)
+	for _, level := range p.carried() {
 		dst = wire.AppendUint(dst, uint64(math.Ceil((level-unmeasured)/levelUnit)))
 	}
 	return dst
@@ -66,8 +87,10 @@ func (p *Pulse) AppendTo(dst []byte) []byte {
 // Read decodes what AppendTo wrote.
 func (p *Pulse) Read(in *wire.Reader) {
 	p.Sent, p.Echo, p.Turn = time.Duration(in.Uint()), time.Duration(in.Uint()), time.Duration(in.Uint())
-	p.Condition, p.Packets = Condition(in.Uint()), Packets{Sent: in.Uint(), Lost: in.Uint()}
-	for sign := range p.Levels {
+	condition := in.Uint()
+	p.Condition, p.IsLong, p.AsksForTrials = Condition(condition&^(longBit|trialsBit)), condition&longBit != 0, condition&trialsBit != 0
+	p.Packets, p.Levels[Withheld] = Packets{Sent: in.Uint(), Lost: in.Uint()}, unmeasured
+	for sign := range p.carried() {
 		p.Levels[sign] = float64(in.Uint())*levelUnit + unmeasured
 	}
 }

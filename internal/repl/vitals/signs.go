@@ -29,6 +29,8 @@ const (
 	Delay
 	// Loss is the share of packets lost on the way to or from most other machines.
 	Loss
+	// Withheld is the share of a trial in which its thread could not run. It needs level 7.
+	Withheld
 	signs
 )
 
@@ -51,7 +53,11 @@ var limits = [signs]limit{
 	SyncWait: {ratio: 3, margin: 0.0025, bar: clustermap.SlowDisk},
 	Delay:    {ratio: 2, margin: 0.003, bar: clustermap.PoorNetwork},
 	Loss:     {ratio: 4, margin: 0.001, bar: clustermap.PoorNetwork},
+	Withheld: {ratio: 1.5, margin: 0.08, bar: clustermap.StarvedOfCPU},
 }
+
+// over returns the level from which a sign stands out beside another node's.
+func (l limit) over(other float64) float64 { return l.ratio*other + l.margin }
 
 // A Sample is what a node has measured of its own machine in one period.
 type Sample struct {
@@ -60,6 +66,8 @@ type Sample struct {
 	Frozen, Ran, Queued time.Duration
 	// Used is the process's time on all processors, and Unused what it left of the processors that it may use.
 	Used, Unused time.Duration
+	// Busy is the core's time at work. Tried is the length of the period's trial, if it had one, and Withheld the part that was lost.
+	Busy, Tried, Withheld time.Duration
 	// SyncWait is how long the log's syncs took, weighted by their length. It is zero if there was none.
 	SyncWait time.Duration
 	// Logged is the bytes that the log had to write, those left from earlier periods included.

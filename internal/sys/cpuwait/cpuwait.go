@@ -21,6 +21,8 @@ const (
 	// A thread that waits in the kernel for a few milliseconds at a time keeps its processor's timers
 	// waiting too, and uses no CPU. So a late nap counts only if that thread also had a gap of leastGap.
 	leastGap = 5 * time.Millisecond
+	// A trial outlasts the slice that a host gives at once to a processor that has slept. Its thread was off if it skips leastSkip.
+	trialLength, leastSkip = 15 * time.Millisecond, 200 * time.Microsecond
 )
 
 // A Reading describes one period.
@@ -32,10 +34,15 @@ type Reading struct {
 	Ran, Queued time.Duration
 	// Used is the whole process's time on all cores.
 	Used time.Duration
+	// Tried is the length of the period's trial, if it had one, and Withheld the part of that in which its thread did not run.
+	Tried, Withheld time.Duration
 }
 
 // A Meter takes readings. Its zero value is ready.
 type Meter struct {
+	// MakesTrials has each period keep a thread busy for a moment. That shows what others take, even from a process that is busy itself.
+	MakesTrials atomic.Bool
+
 	thread atomic.Int64
 	// usualCores is how many the process used in the last nap that ended on time.
 	usualCores float64
@@ -71,7 +78,9 @@ func (m *Meter) Run(ctx context.Context, period time.Duration, report func(Readi
 		ranBefore, queuedBefore := threadTimes(thread)
 		usedBefore := processTime()
 		for r.Length < period {
-			r.Frozen += m.nap()
+			if r.Frozen += m.nap(); r.Tried == 0 && m.MakesTrials.Load() {
+				r.Tried, r.Withheld = makeTrial()
+			}
 			r.Length = time.Since(began)
 		}
 		ran, queued := threadTimes(thread)
@@ -79,6 +88,18 @@ func (m *Meter) Run(ctx context.Context, period time.Duration, report func(Readi
 		r.Used = processTime() - usedBefore
 		report(r)
 	}
+}
+
+// makeTrial reads the clock over and over, and adds up the skips.
+func makeTrial() (tried, withheld time.Duration) {
+	for began := time.Now(); tried < trialLength; {
+		now := time.Since(began)
+		if now-tried >= leastSkip {
+			withheld += now - tried
+		}
+		tried = now
+	}
+	return tried, withheld
 }
 
 // nap sleeps, and returns for how much of its lateness the process was frozen.

@@ -20,7 +20,6 @@ const (
 	redirectCircle Check = "redirects in a circle"
 	wrongRest      Check = "an edge rests against the rules"
 	edgeOpened     Event = "edge opened"
-	edgeRested     Event = "edge rested"
 )
 
 const hotKey = "board"
@@ -111,7 +110,7 @@ func (w *world) checkRests(m *clustermap.Map) {
 		if !hasBegun {
 			continue
 		}
-		if w.saw(edgeRested); open == 0 || resting > max((open+resting)/8, 1) || m.Level < clustermap.Level7 {
+		if open == 0 || resting > max((open+resting)/8, 1) || m.Level < clustermap.Level7 {
 			w.fail(wrongRest, "the edges are %v at level %d", hot.Edges, m.Level)
 		}
 	}

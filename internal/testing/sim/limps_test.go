@@ -63,6 +63,18 @@ var limpScenarios = []scenario{
 	}},
 }
 
+// With five copies, two may be slow and still stand out. The second is too little so to be barred.
+var heirScenarios = []scenario{
+	{"limping_primary_passes_over_a_successor_that_is_hardly_better", func(s script) {
+		s.plan.syncTime = time.Millisecond / 10
+		s.writeFor(3 * time.Second)
+		s.lasting(s.slowDown(s.a, slowness{sync: 8 * time.Millisecond}))
+		s.lasting(s.slowDown(s.b, slowness{sync: 2200 * time.Microsecond}))
+		s.writeFor(4 * time.Second)
+		s.expect(s.config().Epoch == 2 && s.config().Leader != s.b.node.self && !s.isBarred(s.b), "a has handed over once, and not to b")
+	}},
+}
+
 func (s script) someSlowness() slowness {
 	return pick(s.random, slowness{sync: limpBy}, slowness{frame: limpBy})
 }

@@ -37,6 +37,8 @@ func TestScenarios(t *testing.T) {
 	playScenarios(t, fourMachines, handoverScenarios)
 	playScenarios(t, threeMachines, clockScenarios)
 	playScenarios(t, fourMachines, limpScenarios)
+	playScenarios(t, fourMachines, edgeScenarios)
+	playScenarios(t, sixMachines, heirScenarios)
 	playScenarios(t, fourMachines, readinessScenarios)
 	playScenarios(t, fiveCopies, fiveCopiesScenarios)
 	playScenarios(t, fourMachines, backupReadScenarios)
