@@ -53,6 +53,7 @@ type Director struct {
 	// troubleSince is when a hot partition got into trouble; zero if none is.
 	troubleSince time.Time
 	wave         wave
+	listening    listening
 }
 
 // nodeWatch is what has been heard from a node's current incarnation.
@@ -60,6 +61,7 @@ type nodeWatch struct {
 	incarnation  clustermap.Incarnation
 	heard        time.Time
 	healthySince time.Time
+	steadiness   steadiness
 	reported     bool // it has sent this leader a report since askedAt
 	successors   peerWait
 	hungUp       bool
@@ -110,7 +112,7 @@ func (d *Director) Observe(now time.Time) {
 			if w.incarnation != 0 { // a mark may have come while the registration was being committed
 				d.hearPeerMark(control.PeerMark{Member: clustermap.Member{Node: node.ID, Incarnation: w.incarnation}, Durable: w.durable})
 			}
-			*w = nodeWatch{incarnation: node.Incarnation, healthySince: now}
+			*w = nodeWatch{incarnation: node.Incarnation, healthySince: now, steadiness: steadiness{since: now}}
 			if !node.Down {
 				w.heard = now
 			}
@@ -167,6 +169,7 @@ func (d *Director) Hear(now time.Time, report *control.Report) {
 		return
 	}
 	w := &d.nodes[report.From.Node-1]
+	d.noteSteadiness(w)
 	if !w.reported || d.silent(report.From.Node) {
 		w.healthySince, d.nextReview = now, time.Time{}
 	}

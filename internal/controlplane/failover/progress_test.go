@@ -110,6 +110,37 @@ func TestPrimaryDriftsBackToItsHealthyNode(t *testing.T) {
 	}
 }
 
+func TestOnlyANodesOwnSilencePutsOffItsPrimariesReturn(t *testing.T) {
+	const stretch, gap = driftAfter * 2 / 3, 2 * silentAfter
+	for name, test := range map[string]struct {
+		interrupt func(*script)
+		want      clustermap.NodeID
+	}{
+		"the controller stalls": {func(s *script) { s.now = s.now.Add(gap) }, a},
+		"the node stalls":       {func(s *script) { s.quiet[a] = true; s.pass(gap) }, 0},
+		"one and then the other": {func(s *script) {
+			s.quiet[a] = true
+			s.pass(silentAfter + silentAfter/4)
+			s.now = s.now.Add(silentAfter)
+		}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.restart(a)
+			s.answer(b, 10)
+			s.answer(c, 10)
+			s.record(b, c)
+			s.record(b, c, a)
+			s.pass(stretch)
+			test.interrupt(s)
+			s.quiet[a] = false
+			if s.pass(stretch); s.partition().Successor != test.want {
+				t.Fatalf("the successor is %d, want %d", s.partition().Successor, test.want)
+			}
+		})
+	}
+}
+
 func TestBadOrdersChangeNothing(t *testing.T) {
 	s := newScript(t)
 	good, before := Retarget{Goal: Goal{Target: placement.Target{spare, b, c}}}, s.state.Map

@@ -192,7 +192,7 @@ func (d *Director) handoverDue(p *clustermap.Partition, w *partitionWatch) bool 
 		return false // the present primary keeps the partition until the preferred node has recovered
 	}
 	accusers, _ := d.accusers(p, d.state.Map.Node(successor).Member())
-	settled := d.now.Sub(w.since) >= driftAfter && d.now.Sub(d.nodes[successor-1].healthySince) >= driftAfter &&
+	settled := d.now.Sub(w.since) >= driftAfter && d.now.Sub(d.nodes[successor-1].steadiness.since) >= driftAfter &&
 		d.now.Sub(w.jam.jammedAt) >= driftAfterJam
 	return accusers == 0 && settled && d.joinWave()
 }

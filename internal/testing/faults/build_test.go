@@ -46,6 +46,8 @@ var panicSites = map[*regexp.Regexp]string{
 var replacements = map[string]string{
 	"time.Now()":          "inject.Skew(time.Now())",
 	"renameio.WriteFile(": "inject.WhenWritable(renameio.WriteFile)(",
+	">= driftAfter &&":    ">= inject.Drift(driftAfter) &&",
+	">= driftAfterJam":    ">= inject.Drift(driftAfterJam)",
 	// Commits bypass the file system that inject wraps.
 	"raw.WriteAt(": "inject.AsCommit(raw.WriteAt)(",
 }

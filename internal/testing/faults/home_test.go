@@ -7,13 +7,17 @@ import (
 	"testing"
 	"time"
 
+	"lanternfall.example/tallow/internal/testing/faults/inject"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/tools/admin"
 )
 
+// A crowded machine may never be calm for the 30 s that precede a return, so this does without them.
+// Package failover tests that wait, on a clock of its own.
 func TestPrimariesLeaveALostHomeAndReturn(t *testing.T) {
 	t.Parallel()
 	r := startScenario(t, testcluster.Options{}, 1, func(r *rig) { r.zones = []string{"east", "north", "west"} })
+	r.driftAtOnce()
 	for zones, want := range map[string]string{"south": `no node is in zone "south"`, "east,": `no node is in zone ""`, "": "either zones or --none"} {
 		if output, err := r.Run("home", zones); err == nil || !strings.Contains(string(output)+err.Error(), want) {
 			t.Fatalf("home %q: %s, %v; want %s", zones, output, err, want)
@@ -29,6 +33,7 @@ func TestPrimariesLeaveALostHomeAndReturn(t *testing.T) {
 	r.awaitWrites()
 
 	r.mend()
+	r.driftAtOnce()
 	r.awaitAway(0)
 	r.awaitWrites()
 	if output, err := r.Run("home", "--none"); err != nil || !strings.Contains(string(output), "home: none") {
@@ -36,6 +41,12 @@ func TestPrimariesLeaveALostHomeAndReturn(t *testing.T) {
 	}
 	if err := r.verdict(); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func (r *rig) driftAtOnce() {
+	for _, seat := range r.Controllers {
+		r.inject(seat, inject.Faults{DriftsAtOnce: true})
 	}
 }
 

@@ -51,6 +51,8 @@ type Faults struct {
 	JobSyncStalls bool
 	// SmallFileStalls holds only the writes of whole files, such as the saved map.
 	SmallFileStalls bool
+	// DriftsAtOnce has a controller return primaries to their preferred nodes without waiting for a long calm.
+	DriftsAtOnce bool
 }
 
 // Save makes the faults take effect, within a few milliseconds, in the process that watches path.
@@ -92,6 +94,14 @@ func WhenWritable[F any](write F) F {
 		time.Sleep(pollInterval)
 	}
 	return write
+}
+
+// Drift returns how long a calm must last before a primary returns unasked.
+func Drift(usual time.Duration) time.Duration {
+	if current.Load().DriftsAtOnce {
+		return 0
+	}
+	return usual
 }
 
 // A Site is a place in the engine where a panic can be injected.
