@@ -2,12 +2,10 @@ package driver
 
 import (
 	"cmp"
-	"context"
 	"errors"
 
 	"lanternfall.example/tallow/internal/base/broken"
 	turns "lanternfall.example/tallow/internal/proto/call"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -165,16 +163,9 @@ func (q *partitionQueue) failAttempt(r *request, cause error, now instant) {
 		}
 	}
 	q.lastError = cause
-	if reply, _ := cause.(Error); !r.mayResend() || clustermap.IsForAnotherCluster(string(reply)) && r.ctx.Value(awaitsNoPromotion{}) != nil { //nolint:errorlint // Replies are never wrapped.
+	if !r.mayResend() {
 		q.giveUp(r, cmp.Or(r.abortCause, cause), errOutOfTurn)
 	}
-}
-
-type awaitsNoPromotion struct{}
-
-// WithoutAwaitingPromotion returns a context whose requests end at a standby's refusal. Others are retried, as in a failover.
-func WithoutAwaitingPromotion(ctx context.Context) context.Context {
-	return context.WithValue(ctx, awaitsNoPromotion{}, true)
 }
 
 // withdraw stops waiting for the requests in flight, and keeps them for the next round.

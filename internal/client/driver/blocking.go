@@ -56,7 +56,8 @@ type blockingPop struct {
 // Block runs a blocking command, whose keys may span slots, and keeps it. If ctx ends while the
 // command is taking an element, Block returns that. A gateway must itself keep it in order with the stream's other requests.
 func (c Caller) Block(ctx context.Context, cmd *command.Command, began time.Time) (Reply, error) {
-	timeout, _ := cmd.Timeout() // a node reports a bad one
+	ctx = WithoutAwaitingPromotion(ctx) // as its rounds don't, see mayPass
+	timeout, _ := cmd.Timeout()         // a node reports a bad one
 	b := &blockingPop{client: c.client, Command: cmd, began: began.Sub(processStart), grace: c.client.options.Timeout, id: cmd.RequestID}
 	b.deadline, b.pop, b.gate, b.waiting = b.began+timeout, c.pop, c.gate, cmp.Or(c.waiting, context.Background())
 	b.leaveStream = c.leaveStream

@@ -199,6 +199,8 @@ func (q *partitionQueue) advance(now instant) {
 	case q.state == flowing:
 		q.sendUnsent(justServed, now)
 	case q.inFlight > 0 || q.state == resting:
+	case q.endAtStandby():
+		q.advance(now)
 	default:
 		q.rest(now)
 	}
