@@ -151,7 +151,7 @@ func (r *region) expectSameData(source *region) {
 type season struct {
 	t       *testing.T
 	region  atomic.Pointer[client.Client]
-	played  atomic.Int64
+	played  [8]atomic.Int64
 	ending  atomic.Bool
 	playing sync.WaitGroup
 	servers [8][]seasonEvent
@@ -174,7 +174,7 @@ func startSeason(first *region, pause time.Duration) *season {
 				id := client.NewRequestID(time.Now(), fmt.Sprint(server, "-", number))
 				s.send(server, number, id)
 				s.servers[server] = append(s.servers[server], seasonEvent{id, time.Now()})
-				s.played.Add(1)
+				s.played[server].Add(1)
 				time.Sleep(pause)
 			}
 		})
@@ -188,11 +188,18 @@ func (s *season) end() {
 	s.playing.Wait()
 }
 
-// awaitPlay waits for many more events.
+// awaitPlay waits for many more events of every server. Each event has its own patience, since only a hang is a failure.
 func (s *season) awaitPlay(r *region) {
 	s.t.Helper()
-	goal := s.played.Load() + 200
-	r.await("the season goes on", func() bool { return s.played.Load() >= goal })
+	var before [len(s.played)]int64
+	for server := range before {
+		before[server] = s.played[server].Load()
+	}
+	for event := range int64(25) {
+		for server := range before {
+			r.await(fmt.Sprint("server ", server, " plays on"), func() bool { return s.played[server].Load() > before[server]+event })
+		}
+	}
 }
 
 // send gives up only if there is no region. An attempt has no time limit, which on a slow machine could cut every one short.
