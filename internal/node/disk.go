@@ -52,6 +52,7 @@ func (n *Node) openDisk(ctx context.Context) error {
 		return err
 	}
 	n.store = n.engine.Store()
+	n.openedStore.Store(n.store.Store)
 	debug.SetMemoryLimit(n.heapLimit())
 	return n.folder.clearSuspicion()
 }
@@ -62,7 +63,7 @@ func (n *Node) openLog() (err error) {
 	n.log, err = wal.Open(wal.Options{
 		Dir: n.folder.path(logDir), FS: n.files(), Queue: &n.disk, Post: n.Post, Fatal: n.fail, OpenFiles: n.config.OpenFiles.Log,
 		Retain: n.config.KeepLog, SegmentSize: min(n.config.KeepLog/4, wal.DefaultSegmentSize),
-		ObserveSync: n.observeSync,
+		ObserveSync: n.observeSync, AwaitRoom: n.awaitRoomForLog,
 		Synced: func(mark control.Mark) {
 			if n.host != nil {
 				n.mark.Store(uint64(mark)) // before anything is acknowledged
@@ -78,8 +79,11 @@ func (n *Node) storeOptions() records.Options {
 	return records.Options{
 		Dir: n.folder.path(storeDir), FS: n.files(), Memory: n.budget.store, SortedSetsLike: n.budget.boards, OpenFiles: n.config.OpenFiles.Store, Post: n.Post,
 		DiskReserve: n.config.DiskReserve, OtherwiseFull: func() bool { return log.Stats().DiskFull },
-		ComingBytes: func() int64 { return 2*log.Stats().PendingBytes + n.unstored.Load() }, // in the log, and then in the store
-		Owner:       n.folder.owner(), Reached: records.Stamp(log.NotedStore()), OnFlush: n.noteFlush, Verify: n.folder.Suspect,
+		// What is pending goes to the log and then to the store. Entries in memory also stand for what other primaries have yet to send.
+		ComingBytes: func() int64 {
+			return 2*log.Stats().PendingBytes + n.unstored.Load() + clustermap.LeastCopies*n.inTail.Load()
+		},
+		Owner: n.folder.owner(), Reached: records.Stamp(log.NotedStore()), OnFlush: n.noteFlush, Verify: n.folder.Suspect,
 		OnScarce: func(belowReserve, short bool) { log.SetFrugal(logMustGiveWay(n.Map(), belowReserve, short)) },
 		Preload:  true,
 		OnFatal: func(err error) {
@@ -90,10 +94,16 @@ func (n *Node) storeOptions() records.Options {
 }
 
 // noteUnstored counts the writes that the disk's budget can't see: those in the store's open layers, and those not yet applied.
-// Those in memory also stand for what other primaries have yet to send.
 func (n *Node) noteUnstored() {
 	inMemory, spilled := n.host.UnappliedBytes()
-	n.unstored.Store(n.store.OpenBytes() + clustermap.LeastCopies*inMemory + spilled)
+	n.unstored.Store(n.store.OpenBytes() + spilled)
+	n.inTail.Store(inMemory)
+}
+
+func (n *Node) awaitRoomForLog(bytes int64) {
+	if store := n.openedStore.Load(); store != nil {
+		store.AwaitRoomForLog(bytes, n.unstored.Load)
+	}
 }
 
 // logMustGiveWay reports whether the log should give up what it keeps for replicas that lag. Clients are refused before

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"lanternfall.example/tallow/internal/controlplane/controller"
+	"lanternfall.example/tallow/internal/data/records"
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/front/server"
@@ -66,12 +67,14 @@ type Node struct {
 	damagedStores atomic.Int64 // as of the last usage report
 	busiest       atomic.Pointer[[]control.PartitionUsage]
 
-	self       clustermap.Member
-	admitted   clustermap.Stamp // the map of its welcome
-	clusterMap atomic.Pointer[clustermap.Map]
-	updatedAt  atomic.Pointer[time.Time]          // when the controllers last spoke
-	peerMarks  atomic.Pointer[[]control.PeerMark] // as of the last report, for an offer
-	unstored   atomic.Int64                       // as of the last tick; see noteUnstored
+	self        clustermap.Member
+	admitted    clustermap.Stamp // the map of its welcome
+	clusterMap  atomic.Pointer[clustermap.Map]
+	updatedAt   atomic.Pointer[time.Time]          // when the controllers last spoke
+	peerMarks   atomic.Pointer[[]control.PeerMark] // as of the last report, for an offer
+	unstored    atomic.Int64                       // as of the last tick; see noteUnstored
+	inTail      atomic.Int64                       // likewise
+	openedStore atomic.Pointer[records.Store]      // for the log, which is opened first
 
 	allLinks  atomic.Pointer[[]*link] // for use off the core
 	timeSet   chan struct{}           // says that the Host has taken up a new epoch of the time

@@ -66,6 +66,7 @@ func (n *Node) tick() {
 	n.tickHost(n.diskIsHung())
 	n.host.SetCramped(n.diskIsCramped())
 	n.noteUnstored()
+	n.store.NoteLogged(n.log.Stats().AppendedBytes)
 	n.host.TellCapacity(n.engine.Capacity())
 	n.engine.SetClockLead(n.host.ClockLead())
 	n.knowsTime.Store(n.host.Now() != 0)

@@ -46,7 +46,7 @@ type Options struct {
 	Dir string
 	// Reserve, if 0, follows the size of the store: see defaultReserve.
 	Reserve int64
-	// OnScarce, if set, is told at each measurement whether less than the reserve is free, and whether the budget IsShort.
+	// OnScarce, if set, is told at each measurement whether less is free than the reserve or the Backlog, and whether the budget IsShort.
 	OnScarce func(belowReserve, short bool)
 	// OtherwiseFull, if set, reports that space can't be had whatever is free, as under a quota.
 	OtherwiseFull func() bool
@@ -69,10 +69,12 @@ type Budget struct {
 	growth, spare, reserve atomic.Int64
 	jobBytes               atomic.Int64
 	failedCompactions      atomic.Int64 // for want of space
-	// flushing and flushed are the Inflow when the latest flush began, and when the latest to end did.
+	// flushing is the Inflow when the latest flush began, and flushed how much of it those that have ended have taken.
 	flushing, flushed atomic.Int64
 	// cut and committed count the bytes of layers, before and after their wait for Pebble. measuredCut is cut as of the last measurement.
 	cut, committed, measuredCut atomic.Int64
+	// logged counts the bytes that the log has been given, and measuredLogged is that as of the last measurement.
+	logged, measuredLogged atomic.Int64
 
 	ballastMutex sync.Mutex
 	hasBallast   bool
@@ -96,15 +98,20 @@ func (b *Budget) Cut() int64 { return b.cut.Load() }
 // NoteCommitted counts one that Pebble has been given.
 func (b *Budget) NoteCommitted(bytes int64) { b.committed.Add(bytes) }
 
+// NoteLogged takes the count of all bytes that the log has been given.
+func (b *Budget) NoteLogged(total int64) { b.logged.Store(total) }
+
 // Reserve is as of the last measurement.
 func (b *Budget) Reserve() int64 { return b.reserve.Load() }
 
 // Left returns how many more bytes of data the disk can take, which is negative if some must go.
 // spare adds what is kept for the work of deleting, and is negative only if the disk is wholly full.
+//
+// A measurement can wait for Pebble for seconds, so what has been logged since is charged, for the log and for the store.
 func (b *Budget) Left() (growth, spare int64) {
-	measured := b.measuredCut.Load()
+	measuredCut, measuredLogged := b.measuredCut.Load(), b.measuredLogged.Load()
 	growth, spare = b.growth.Load(), b.spare.Load()
-	since := b.cut.Load() - measured
+	since := max(b.cut.Load()-measuredCut, 2*(b.logged.Load()-measuredLogged))
 	return growth - since, max(spare-since, min(spare, 0))
 }
 
@@ -129,6 +136,9 @@ func (b *Budget) AboveFloor() int64 {
 // Unclaimed is AboveFloor without the layers that are on their way to Pebble.
 func (b *Budget) Unclaimed() int64 { return b.committed.Load() - b.cut.Load() + b.AboveFloor() }
 
+// Backlog returns the bytes of layers that have been cut, and that no flush has taken yet.
+func (b *Budget) Backlog() int64 { return b.cut.Load() - b.committed.Load() + b.floor() - leastFloor }
+
 func (b *Budget) floor() int64 { return leastFloor + b.options.Inflow() - b.flushed.Load() }
 
 // Interval is how long the next measurement can wait.
@@ -144,7 +154,7 @@ func (b *Budget) Measure(db *pebble.DB) {
 	if b.AboveFloor() < 0 {
 		b.DropBallast()
 	}
-	committed, cut := b.committed.Load(), b.cut.Load()
+	logged, committed, cut := b.logged.Load(), b.committed.Load(), b.cut.Load()
 	free, size := b.Usage()
 	spare := free - b.floor() - b.jobBytes.Load() - (cut - committed)
 	if b.options.Coming != nil {
@@ -171,8 +181,9 @@ func (b *Budget) Measure(db *pebble.DB) {
 	b.spare.Store(spare)
 	b.growth.Store(growth)
 	b.measuredCut.Store(cut)
+	b.measuredLogged.Store(logged)
 	if b.options.OnScarce != nil {
-		b.options.OnScarce(free < reserve, growth < 0)
+		b.options.OnScarce(free < max(reserve, b.Backlog()), growth < 0)
 	}
 }
 
@@ -210,7 +221,10 @@ func (b *Budget) Fit(options *pebble.Options) {
 	options.FS = b.Guard(vfs.OnDiskFull(options.FS, b.findSpace))
 	events := options.EventListener
 	events.FlushBegin = func(pebble.FlushInfo) { b.flushing.Store(b.options.Inflow()) }
-	events.FlushEnd = func(pebble.FlushInfo) { b.flushed.Store(b.flushing.Load()) }
+	events.FlushEnd = func(flush pebble.FlushInfo) {
+		// It leaves the memtable that was open as it began, which in a flood is nearly full.
+		b.flushed.Store(min(b.flushing.Load(), b.flushed.Load()+int64(flush.InputBytes)))
+	}
 }
 
 // MostGarbage is what a disk that is short of space may leave unfreed, however large it is.

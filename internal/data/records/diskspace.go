@@ -38,6 +38,31 @@ func (s *Store) OpenBytes() (bytes int64) {
 	return bytes
 }
 
+// NoteLogged is diskspace.Budget.NoteLogged.
+func (d *disk) NoteLogged(total int64) { d.space.NoteLogged(total) }
+
+// AwaitRoomForLog precedes the log's taking of so many more bytes, on any goroutine. unstored counts those of its entries that are in no cut layer.
+//
+// A replica that catches up gets entries whatever space it has, and faster than it stores them. Each then takes its space twice, until a
+// flush lets the log be trimmed. A flush that finds no space is fatal, so the log waits while it would take that of the flushes to come.
+// It does not wait for a store that stands still, whose job may be waiting for a delete that is yet to be logged.
+func (s *Store) AwaitRoomForLog(bytes int64, unstored func() int64) {
+	crowdsFlushes := func() bool {
+		waiting := unstored()
+		return s.space.Backlog()+waiting > diskspace.GuardStep && s.space.Unclaimed()-waiting < 2*bytes
+	}
+	written, since := s.pacer.written.Load(), time.Now()
+	for crowdsFlushes() && time.Since(since) < diskspace.Patience {
+		s.pacer.release()
+		if signal(s.writeback.urgent); !untilClosed(s.disk, time.After(spacePoll)) {
+			return
+		}
+		if now := s.pacer.written.Load(); now != written {
+			written, since = now, time.Now()
+		}
+	}
+}
+
 // watchDiskSpace runs until the store closes.
 func (s *Store) watchDiskSpace() {
 	for untilClosed(s.disk, time.After(s.space.Interval())) {

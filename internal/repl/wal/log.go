@@ -68,6 +68,8 @@ type Options struct {
 	Fatal func(error)
 	// ObserveSync, if set, is told on any goroutine how long each write and sync took.
 	ObserveSync func(time.Duration)
+	// AwaitRoom, if set, is called off the core before a segment of so many bytes is begun. Commits wait until it returns.
+	AwaitRoom func(bytes int64)
 }
 
 // Log implements [replica.Log]. Its methods are safe on any goroutine, and only Close waits for the disk.

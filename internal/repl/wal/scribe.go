@@ -114,6 +114,9 @@ func (s *scribe) moveTo(next *segment) error {
 		}
 	}
 	size := l.ringSize(next.number)
+	if l.options.AwaitRoom != nil {
+		l.options.AwaitRoom(int64(next.room + size))
+	}
 	file, err := s.takeSpare(next.room + size)
 	if err != nil {
 		return fmt.Errorf("start log segment %d: %w", next.number, err)

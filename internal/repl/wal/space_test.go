@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,4 +47,26 @@ func TestStartOnAFullDiskGivesUpSpareFiles(t *testing.T) {
 	if got := mustOpen(t, keepingAll(disk)).readAll(0, 1<<20); len(got) != 100 || disk.used() >= disk.size {
 		t.Errorf("%d entries of 100 are left, and %d bytes were freed", len(got), disk.size-disk.used())
 	}
+}
+
+func TestLogBeginsNoSegmentUntilThereIsRoom(t *testing.T) {
+	var isShort atomic.Bool
+	asked, room := make(chan int64), make(chan struct{})
+	options := smallOptions(vfs.NewMem())
+	options.AwaitRoom = func(bytes int64) {
+		if isShort.Swap(false) {
+			asked <- bytes
+			<-room
+		}
+	}
+	l := mustOpen(t, options)
+	l.write(0, 1, 1, 100)
+	isShort.Store(true)
+	l.Append(0, 1, entry(2, 2<<20))
+	l.Sync()
+	if bytes := <-asked; bytes < 2<<20 || l.Durable() == l.Mark() {
+		t.Errorf("it asked for %d bytes, and had synced: %t", bytes, l.Durable() == l.Mark())
+	}
+	close(room)
+	l.sync()
 }
