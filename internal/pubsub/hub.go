@@ -240,7 +240,7 @@ func (h *Hub) names(kind Kind, pattern []byte) (names []string, err error) {
 	for name := range h.audiences[kind] {
 		if matches, err := m.match(pattern, []byte(name)); err != nil {
 			return nil, err
-		} else if matches {
+		} else if matches && !(Topic{kind, name}).isArrivals() {
 			names = append(names, name)
 		}
 	}

@@ -17,6 +17,7 @@ package conn
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"net"
 	"slices"
@@ -38,6 +39,8 @@ import (
 type Server struct {
 	// hasHadShards spares a server without shard subscriptions a visit to each connection at each move.
 	hasHadShards atomic.Bool
+	// announcer tells the announcements of its own shard subscriptions from those of other nodes.
+	announcer string
 
 	config     Config
 	service    Service
@@ -53,6 +56,7 @@ type Server struct {
 func NewServer(config Config, service Service) *Server {
 	config = config.withDefaults()
 	s := &Server{
+		announcer:  rand.Text(),
 		config:     config,
 		service:    service,
 		started:    time.Now(),

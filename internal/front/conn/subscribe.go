@@ -38,19 +38,28 @@ func (c *Conn) evictSubscriber(cause error) {
 	}
 }
 
-// EndShardSubscriptions closes each connection that has a shard channel whose slot has left the node, as its client's host sees
-// that. ioredis subscribes again at the slot's next node, and would hear every message twice. Redis Cluster pushes a
-// "sunsubscribe" instead, but go-redis and redis-py then hear nothing more, while every library recovers a lost connection.
-func (s *Server) EndShardSubscriptions(hasLeft func(host string, slot clustermap.Slot) bool) {
+// NoteDepartures is told which slots have left the node, as each client's host sees that. A connection with a shard channel of one is
+// closed once its client subscribes to that at another node. Redis Cluster pushes a "sunsubscribe" instead, but if the client is
+// only a like one, go-redis and redis-py would then hear nothing more, while every library recovers a lost connection.
+func (s *Server) NoteDepartures(hasLeft func(host string, slot clustermap.Slot) bool) {
 	if !s.hasHadShards.Load() {
 		return
 	}
 	s.visitAll(func(c *Conn) {
-		isGone := func(topic pubsub.Topic) bool { return hasLeft(c.session.Host(), clustermap.SlotOf(topic.Name)) }
-		if c.isSubscriber() && slices.ContainsFunc(c.pushes.TopicsOf(pubsub.Shard), isGone) {
-			c.stopReading()
+		if !c.isSubscriber() {
+			return
+		}
+		stays := func(topic pubsub.Topic) bool { return !hasLeft(c.session.Host(), clustermap.SlotOf(topic.Name)) }
+		if gone := slices.DeleteFunc(c.pushes.TopicsOf(pubsub.Shard), stays); len(gone) > 0 {
+			c.pushes.LookOut(c.UntilHangUp(), gone, s.announcer, c.Post, c.endShardSubscriber)
 		}
 	})
+}
+
+func (c *Conn) endShardSubscriber() {
+	if c.state < orphaned {
+		c.stopReading()
+	}
 }
 
 // runPubSub runs a command that is marked PubSub, outside a block.
@@ -100,8 +109,9 @@ func (c *Conn) subscribe(op *Call, change subscriber.Change) {
 	}
 	p, ctx, sitsOut, server := c.openPushes(op), c.UntilHangUp(), c.sitsOutOutages(), c.worker.server
 	added, reply := p.Subscribe(change)
-	if p.Count(pubsub.Shard) > 0 {
+	if isAtNode := server.config.Users.Forward == nil; isAtNode && len(added) > 0 && added[0].Kind == pubsub.Shard {
 		server.hasHadShards.Store(true)
+		p.Announce(added, server.announcer)
 	}
 	op.HoldBackLaterCommands()
 	go func() {

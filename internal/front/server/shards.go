@@ -23,21 +23,15 @@ func (s shownSlots) has(host string, slot clustermap.Slot) bool {
 	return slices.Contains(s.own, id)
 }
 
-// followShare ends the shard subscriptions of slots that have left. Its caller holds the lock of reach.
+// followShare tells the shard subscriptions of the slots that have left. Its caller holds the lock of reach.
 func (s *Server) followShare(layout *clustermap.Map, hot hotPartitions) {
 	self := s.backend.Self()
 	before, now := s.reach.shown, shownSlots{self, len(layout.Partitions), topology.PartitionsOf(layout, self), hot}
-	// A partition that changes hands is first shown at some backup. A subscriber that was sent off then would go there, and stay.
-	for _, id := range before.own {
-		if int(id) < len(layout.Partitions) && layout.Partitions[id].Phase.FailsOver() && !slices.Contains(now.own, id) {
-			now.own = append(now.own, id)
-		}
-	}
 	s.reach.shown = now
 	showsSame := func(a, b hotPartition) bool {
 		return a.id == b.id && a.hasSpared == b.hasSpared && a.spared == b.spared && slices.Equal(a.open, b.open)
 	}
 	if !slices.Equal(before.own, now.own) || !slices.EqualFunc(before.hot, now.hot, showsSame) {
-		s.EndShardSubscriptions(func(host string, slot clustermap.Slot) bool { return before.has(host, slot) && !now.has(host, slot) })
+		s.NoteDepartures(func(host string, slot clustermap.Slot) bool { return before.has(host, slot) && !now.has(host, slot) })
 	}
 }

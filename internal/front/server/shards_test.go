@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 	"io"
-	"slices"
 	"testing"
 
 	"lanternfall.example/tallow/internal/front/conn"
@@ -13,70 +12,76 @@ import (
 	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
-// ioredis subscribes at the slot's next node, and counts on the last one to have ended the subscription.
-func TestShardSubscriberIsDisconnectedWhenItsSlotLeaves(t *testing.T) {
-	lead := func(own bool) func(*fixture) {
-		return func(f *fixture) {
-			f.backend.lead("news", own)
-			f.NoteMap(nil, f.backend.Map())
-		}
-	}
-	toEdge := func(f *fixture) { f.openEdges(map[string][]clustermap.NodeID{"news": {3}}) }
-	for name, leave := range map[string]func(*fixture){"a move": lead(false), "an edge": toEdge} {
-		t.Run(name, func(t *testing.T) {
-			f := start(t, variants[0], conn.Config{Relay: pubsub.NewRelay(t.Context(), newsOnly{t.Context()})}, newFakeBackend())
-			lead(true)(f)
-			sharded, ordinary := f.dial(), f.dial()
-			sharded.converse("SSUBSCRIBE news", `*["ssubscribe"`)
-			ordinary.converse("SUBSCRIBE news", `*["subscribe"`)
-			leave(f)
-			sharded.expectEnd()
+// twoNodes share a hub. The first has the slot of "news", and a subscriber to that shard channel.
+func twoNodes(t *testing.T) (former, next *fixture, subscriber *testClient) {
+	config := conn.Config{Relay: pubsub.NewRelay(t.Context(), newsOnly{t.Context()})}
+	former, next = start(t, variants[0], config, newFakeBackend()), start(t, variants[0], config, newFakeBackend())
+	former.backend.lead("news", true)
+	former.NoteMap(nil, former.backend.Map())
+	subscriber = former.dial()
+	subscriber.converse("SSUBSCRIBE news", `*["ssubscribe"`)
+	return former, next, subscriber
+}
 
-			// A client that subscribes at another node than the slot's does not go by the table.
-			late := f.dial()
+func moveNews(f *fixture) {
+	f.backend.lead("news", false)
+	f.NoteMap(nil, f.backend.Map())
+}
+
+func expectNews(f *fixture, subscriber *testClient) {
+	f.dial().converse("SPUBLISH news hello", ":")
+	subscriber.expect(`*["smessage"`)
+	subscriber.converse("PING", `*["pong"`)
+}
+
+// Most libraries stay where they have subscribed. ioredis subscribes at the slot's next node too, and counts on the last one to have ended its subscription.
+func TestShardSubscriptionLastsUntilItsClientSubscribesAtAnotherNode(t *testing.T) {
+	toEdge := func(f *fixture) { f.openEdges(map[string][]clustermap.NodeID{"news": {3}}) }
+	for name, leave := range map[string]func(*fixture){"a move": moveNews, "an edge": toEdge} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			former, next, subscriber := twoNodes(t)
+			ordinary := former.dial()
+			ordinary.converse("SUBSCRIBE news", `*["subscribe"`)
+			leave(former)
+			expectNews(former, subscriber)
+
+			next.dial().converse("CLIENT SETNAME other", "+OK", "SSUBSCRIBE news", `*["ssubscribe"`)
+			next.dial().converse("SSUBSCRIBE {news}other", `*["ssubscribe"`)
+			late := former.dial() // it does not go by the table
 			late.converse("SSUBSCRIBE news", `*["ssubscribe"`)
-			f.backend.lead("b", false)
-			f.NoteMap(nil, f.backend.Map())
-			late.converse("PING", `*["pong"`, "PING", `*["pong"`)
+			expectNews(former, subscriber)
+			late.expect(`*["smessage"`)
+
+			next.dial().converse("SSUBSCRIBE news", `*["ssubscribe"`)
+			subscriber.expectEnd()
+			expectNews(former, late)
 			ordinary.converse("PING", `*["pong"`)
 		})
 	}
 }
 
-// ioredis fetches the slots as soon as it is disconnected, and must find the partition's next primary in them.
-func TestShardSubscriberStaysUntilItsPartitionServesAgain(t *testing.T) {
-	f := start(t, variants[0], conn.Config{Relay: pubsub.NewRelay(t.Context(), newsOnly{t.Context()})}, newFakeBackend())
-	f.backend.lead("news", true)
-	f.NoteMap(nil, f.backend.Map())
-	c := f.dial()
-	c.converse("SSUBSCRIBE news", `*["ssubscribe"`)
-	f.backend.lead("news", false)
-	moved := f.backend.Map()
-	for _, phase := range []clustermap.Phase{clustermap.Sealing, clustermap.Levelling} {
-		layout, partition := *moved, *moved.Partitions[partitionOf("news")]
-		layout.Partitions, partition.Phase = slices.Clone(moved.Partitions), phase
-		layout.Partitions[partition.ID] = &partition
-		f.backend.layout.Store(&layout)
-		f.NoteMap(nil, &layout)
-		c.converse("PING", `*["pong"`, "PING", `*["pong"`)
-	}
-	f.backend.layout.Store(moved)
-	f.NoteMap(nil, moved)
-	c.expectEnd()
+func TestShardSubscriberThatHasLeftTheChannelKeepsItsConnection(t *testing.T) {
+	t.Parallel()
+	former, next, subscriber := twoNodes(t)
+	moveNews(former)
+	subscriber.converse("SUNSUBSCRIBE news", `*["sunsubscribe"`)
+	again := next.dial()
+	again.converse("SSUBSCRIBE news", `*["ssubscribe"`)
+	expectNews(former, again)
+	subscriber.converse("PING", "+PONG", "PING", "+PONG")
 }
 
-// Most libraries would keep their connection, and miss nothing.
-func TestOpenBugShardSubscriptionDoesNotOutlastAMove(t *testing.T) {
-	f := start(t, variants[0], conn.Config{Relay: pubsub.NewRelay(t.Context(), newsOnly{t.Context()})}, newFakeBackend())
-	f.backend.lead("news", true)
-	f.NoteMap(nil, f.backend.Map())
-	c := f.dial()
-	c.converse("SSUBSCRIBE news", `*["ssubscribe"`)
-	f.backend.lead("news", false)
-	f.NoteMap(nil, f.backend.Map())
+// The second connection may be another program's, or the same one's for another purpose.
+func TestOpenBugShardSubscriptionEndsForALikeClient(t *testing.T) {
+	t.Parallel()
+	former, next, subscriber := twoNodes(t)
+	moveNews(former)
+	expectNews(former, subscriber)
+	next.dial().converse("SSUBSCRIBE news", `*["ssubscribe"`)
 	var symptom error
-	if _, err := c.reader.ReadValue(); errors.Is(err, io.EOF) {
-		symptom = errors.New("the node has closed the subscriber's connection")
+	if _, err := subscriber.reader.ReadValue(); errors.Is(err, io.EOF) {
+		symptom = errors.New("the node has closed the first subscriber's connection")
 	}
 	knownbug.Expect(t, "shard-subscribers-miss-a-move", symptom)
 }

@@ -36,6 +36,9 @@ func (s *Session) labelSetBy(args [][]byte) (label *string, text []byte) {
 // HostAndUser returns what the connections of one client have in common.
 func (s *Session) HostAndUser() string { return s.Host() + " " + s.userName }
 
+// Likeness adds the labels that the client has given the connection. Connections that differ in it are not the same client's.
+func (s *Session) Likeness() string { return s.HostAndUser() + " " + s.name + " " + s.library }
+
 // Host returns the client's address without its port. Any goroutine may call it.
 func (s *Session) Host() string {
 	host, _, _ := net.SplitHostPort(s.remoteAddr)

@@ -30,6 +30,8 @@ type Subscriber struct {
 
 	names      map[pubsub.Kind]map[string]bool
 	topicBytes int
+	// lookout is nil until the slot of a shard channel has left the node.
+	lookout *lookout
 
 	// shared has the long frames in the connection's backlog, which does not count them.
 	// sharedBytes is their size, and sharedCost this connection's part of that.
@@ -178,6 +180,7 @@ func (s *Subscriber) Leave(topics ...pubsub.Topic) {
 	for _, topic := range topics {
 		s.set(topic, false)
 		s.relay.Unsubscribe(s.inbox, topic)
+		s.stopLookingOut(topic)
 	}
 }
 
