@@ -7,11 +7,12 @@ import (
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
-// A hang-up reaches a socket only behind all of its client's input, so a full socket is no sign that a client is there. Three things are:
+// A hang-up reaches a socket only behind all of its client's input, so a full socket is no sign that a client is there. Four things are:
 //
 //   - a socket that has had room for a round trip,
 //   - a reply that left a round trip ago, since a client that has closed answers that with a reset,
-//   - and output that waits for the client, for the same reason.
+//   - output that waits for the client, for the same reason,
+//   - and more input than its kernel can have held, which shows that it was there when that began to come.
 //
 // A connection that is held up and has none of these reads ahead to find out (readahead.go). If that takes more memory than
 // it may have, its pipeline treats the client as gone until there is a sign again.
@@ -26,6 +27,11 @@ const (
 	enoughDryLooks = 20
 	// longStall is how long a pipeline with plain writes stands still before it is read ahead. One with a pop or wait has readAheadAfter.
 	longStall = 250 * time.Millisecond
+	// sendBuffer is taken for the most that a client's kernel holds for a socket, which by default is 4 MiB on Linux and macOS.
+	// One that holds more hides a hang-up for another signLife for each sendBuffer.
+	sendBuffer = 6 << 20
+	// signLife is how long a bulk load is left unread after a sign.
+	signLife = 500 * time.Millisecond
 )
 
 // signs has what a connection has noticed of its client. Each is a time, or zero.
@@ -41,6 +47,31 @@ type signs struct {
 	// that have found the socket empty, of which the latest was at dryAt.
 	lookedAt, dryAt time.Duration
 	dryLooks        int
+	// thereAt is that of the latest sign while the connection has been read ahead.
+	thereAt time.Duration
+	// countedAt is when so many bytes had reached the socket, while it is being read for a sign.
+	countedAt time.Duration
+	counted   uint64
+}
+
+// noteArrived takes the count of all bytes that have reached the socket.
+func (s *signs) noteArrived(bytes uint64) {
+	if s.countedAt != 0 && bytes > s.counted+sendBuffer {
+		s.thereAt, s.countedAt = max(s.thereAt, s.countedAt), 0
+	}
+}
+
+// wantsMore reports whether a connection that holds so much input should be read on. Past a sendBuffer, its client has been seen to
+// send all the time, and would only fill the memory. It is then read only as far as it takes to see it again.
+func (s *signs) wantsMore(now time.Duration, held int, arrived uint64) bool {
+	if held >= sendBuffer && now-s.thereAt < signLife {
+		s.countedAt = 0
+		return false
+	}
+	if s.countedAt == 0 {
+		s.countedAt, s.counted = now, arrived
+	}
+	return true
 }
 
 func (s *signs) noteLook(now time.Duration, unread int) {
@@ -70,13 +101,13 @@ func (c *Conn) seenAt(unread int) time.Duration {
 	if unread >= leastWindow {
 		s.fullAt = now
 	}
-	switch {
+	switch s.noteArrived(c.received + uint64(unread)); {
 	case s.fullAt == 0, now-s.fullAt >= roundTrip, c.IsCongested():
 		return now
 	case now-s.repliedAt >= roundTrip:
-		return max(c.pipe.Earliest(), s.repliedAt)
+		return max(c.pipe.Earliest(), s.thereAt, s.repliedAt)
 	}
-	return max(c.pipe.Earliest(), s.provenAt)
+	return max(c.pipe.Earliest(), s.thereAt, s.provenAt)
 }
 
 // look tells the pipeline whether the client is there, has left or is hidden. It reports false if it can't say yet, and then reads ahead.
@@ -150,7 +181,7 @@ func (c *Conn) readsForHangUp() bool {
 	case c.Tagged() || c.HasLeft():
 		return false
 	case s.lookedAt != 0 && now-s.lookedAt < longStall && c.hasMemoryAhead():
-		return true
+		return c.readsForSign(head)
 	case head == nil || c.pipe.UnderWay() == 0 || !c.pipe.HasPlainWrite() && !c.HasWaits():
 		return false
 	}
@@ -163,9 +194,20 @@ func (c *Conn) readsForHangUp() bool {
 		return false
 	}
 	if c.hasMemoryAhead() {
-		return true
+		return c.readsForSign(head)
 	}
 	c.look()
+	c.touchIn(roundTrip)
+	return false
+}
+
+// readsForSign is the end of readsForHangUp. A pop must know of a hang-up at once, so it is read for as far as it may be.
+func (c *Conn) readsForSign(head *pipeline.Command) bool {
+	s, unread := &c.ahead.signs, c.socket.UnreadBytes()
+	s.thereAt = c.seenAt(unread)
+	if s.wantsMore(c.Now(), c.ahead.input.Held(), c.received+uint64(unread)) || c.HasWaits() || head != nil && head.Removes {
+		return true
+	}
 	c.touchIn(roundTrip)
 	return false
 }

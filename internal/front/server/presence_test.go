@@ -55,7 +55,27 @@ func TestWriteThatIsGivenUpForAHiddenClientSaysSo(t *testing.T) {
 	c.expect("-TRYAGAIN too much input is waiting")
 }
 
-func TestOpenBugBulkLoadIsRefusedInAShortStall(t *testing.T) {
+// The client has more to send than may be read ahead.
+func TestBulkLoadOutlastsAShortStall(t *testing.T) {
+	t.Parallel()
+	const copies, valueBytes = 800, 100_000
+	f := start(t, variants[0], conn.Config{MaxPipeline: 1, BufferBytes: 1 << 30, PlainWriteTimeout: time.Hour}, newFakeBackend())
+	c, release := f.dial(), f.backend.hold("a")
+	go func() {
+		write := resp.AppendCommand(nil, "SET", "a", strings.Repeat("x", valueBytes))
+		for range copies {
+			_, _ = c.Write(write) // the replies show a failure
+		}
+	}()
+	f.eventually("the first is held", func() bool { return f.backend.waiting() == 1 })
+	time.Sleep(call.LateWrite + 2*call.LeaseTime)
+	release()
+	for range copies {
+		c.expect("+OK")
+	}
+}
+
+func TestOpenBugBulkLoadIsRefusedWithoutMemoryToSeeItsClient(t *testing.T) {
 	t.Parallel()
 	f := start(t, variants[0], conn.Config{MaxPipeline: 1, BufferBytes: 128 << 10, PlainWriteTimeout: time.Hour}, newFakeBackend())
 	c := f.dial()
