@@ -72,6 +72,12 @@ type Message struct {
 	share *share
 }
 
+// IsAwaited reports whether the attempt of a Prepare still wants its vote.
+func (m *Message) IsAwaited() bool {
+	phase := m.share.attempt.phase
+	return phase == preparing || phase == probing
+}
+
 // A Delivery is what became of a message: the bulk string of its reply, or an error.
 type Delivery struct {
 	Answer []byte

@@ -34,6 +34,7 @@ type Transaction struct {
 	opens  bool
 	place  streamPlace
 	permit permit
+	inLine slotPlace
 	// decision is the latest Decide that could commit a plain block, and isUnwanted says that none may start any more.
 	// In a convoy, another transaction sends that.
 	decision   atomic.Pointer[sentStep]

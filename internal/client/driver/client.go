@@ -116,7 +116,7 @@ func newClient(options Options, cluster *identity) *Client {
 	c.pops.closing, c.pops.beginClose = context.WithCancel(context.Background())
 	c.parkLinks = make(map[string]*parkLink)
 	c.waitSites, c.observers = make(map[int]*waitSite), make(map[string]bool)
-	c.throttle.limit = firstPermits
+	c.throttle.limit, c.throttle.slotLines = firstPermits, &c.identity.slotLines
 	c.clock.set(time.Now().UnixMilli(), now()) // until a node says better
 	c.Caller = Caller{client: c, home: rand.N[clustermap.Slot](clustermap.SlotCount)}
 	c.router = router{client: c, turn: rand.N(clustermap.RouteLength - 1), nextSource: rand.N(clustermap.SlotCount)}

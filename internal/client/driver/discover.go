@@ -23,6 +23,7 @@ var errSeedsDisagree = errors.New("the seeds belong to different clusters")
 type identity struct {
 	waitersOffset atomic.Int64 // see sharedOffset
 	waitLines     waitLines
+	slotLines     slotLines
 	crossings     coordinator.Crossings
 	boards        coordinator.Boards
 

@@ -71,6 +71,12 @@ func (c *Client) seemsToServe(slot clustermap.Slot) bool {
 }
 
 func (h *host) Send(m *coordinator.Message) {
+	if t := (*Transaction)(h); !t.takesTurns(m) || h.caller.client.identity.slotLines.enter(t, m) {
+		h.send(m)
+	}
+}
+
+func (h *host) send(m *coordinator.Message) {
 	r := newStep(m.Slot, m.Key, m.Payload)
 	r.sender, r.turn.Patient = h.caller.sender, h.caller.turn.Patient
 	if mayHoldData := m.Kind == twophase.Decide || m.Kind == twophase.GiveUp; mayHoldData && h.isAwaited {
@@ -150,6 +156,9 @@ func (s *sentStep) Receive(reply Reply, err error) {
 	}
 	if mayHaveQueued := m.Waits && m.Kind != twophase.Decide || m.Kind == twophase.Peek; err == nil && !mayHaveQueued && !m.IsInStream && !s.request.isInDoubt() {
 		c.throttle.noteStep(&s.transaction.permit, s.request.submitted, now())
+	}
+	if s.transaction.takesTurns(m) {
+		c.identity.slotLines.pass(s.transaction, m, err == nil)
 	}
 	delivery := coordinator.Delivery{Err: err, Repeated: s.request.isInDoubt()}
 	switch unknown, isUnknown := errors.AsType[*UnknownError](err); {

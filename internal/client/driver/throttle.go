@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -38,6 +39,8 @@ type throttle struct {
 	matchesUntil instant
 	// servedAt is when a block was last served.
 	servedAt instant
+	// slotLines, if set, are shared with other loops, whose older blocks may be all that are served for a while.
+	slotLines *slotLines
 }
 
 // A permit is one transaction's leave to run, which it waits for, holds, and gives up. The throttle's mutex guards it.
@@ -53,7 +56,7 @@ type permit struct {
 	// onTurn, if set, is called when it has been taken.
 	onTurn func()
 
-	// lineMovedAt is the throttle's servedAt as of its turn.
+	// lineMovedAt is the throttle's movedAt as of its turn.
 	lineMovedAt instant
 	takenAt     instant
 	taken, left bool
@@ -145,7 +148,7 @@ func (t *throttle) next() (_ *permit, inTime bool) {
 		if s.left {
 			continue
 		}
-		s.hasHadTurn, s.lineMovedAt = true, t.servedAt
+		s.hasHadTurn, s.lineMovedAt = true, t.movedAt()
 		if s.taken = now() < s.deadline; s.taken {
 			t.held, s.takenAt = t.held+1, now()
 			s.timer = time.AfterFunc(longestPermit, func() { t.review(s) })
@@ -162,7 +165,14 @@ func (t *throttle) lastProgress(s *permit) instant {
 	if s.hasHadTurn || s.left {
 		return s.lineMovedAt
 	}
-	return t.servedAt
+	return t.movedAt()
+}
+
+func (t *throttle) movedAt() instant {
+	if t.slotLines == nil {
+		return t.servedAt
+	}
+	return max(t.servedAt, instant(t.slotLines.movedAt.Load()))
 }
 
 // noteStep takes the time of a step that was served as first sent. One that began before the last cut can only deepen that.
@@ -210,12 +220,15 @@ func (t *Transaction) start() {
 	t.caller.client.throttle.enter(&t.permit)
 }
 
-// timeLeft is for a transaction whose timeout has passed. That of a patient client counts only from when the line last moved before it.
+// timeLeft is for a transaction whose timeout has passed. That of a patient client counts only from when a line last moved before it.
 func (t *Transaction) timeLeft(timeout time.Duration) time.Duration {
 	if !t.caller.turn.Patient {
 		return 0
 	}
 	movedAt := t.caller.client.throttle.lastProgress(&t.permit)
+	if inSlot := t.lineMovedAt(); inSlot != 0 {
+		movedAt = max(cmp.Or(movedAt, inSlot), inSlot)
+	}
 	if movedAt == 0 {
 		return 0
 	}

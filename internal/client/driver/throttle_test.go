@@ -1,13 +1,10 @@
 package driver
 
 import (
-	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 func TestThrottleFollowsTheSpeedOfSteps(t *testing.T) {
@@ -161,21 +158,4 @@ func TestThrottleAdmitsFewerOpenBlocksWhileThoseAreSlow(t *testing.T) {
 			}
 		}
 	})
-}
-
-// A block that has had its permit waits at its key, behind the earlier ones that hold that alone.
-func TestOpenBugLineAtAKeyIsNoProgressForAMatch(t *testing.T) {
-	gate := &throttle{limit: firstPermits}
-	var earlier, later permit
-	for _, s := range []*permit{&earlier, &later} {
-		s.deadline, s.isOpen, s.isShared, s.start = now()+time.Hour, true, true, func(bool) {}
-		gate.enter(s)
-	}
-	gate.end(&earlier, true)
-	var symptom error
-	if gate.lastProgress(&later) == 0 {
-		symptom = errors.New("its timeout runs on, although the block before it has been served")
-	}
-	gate.leave(&later, false)
-	knownbug.Expect(t, "burst-of-lone-matches", symptom)
 }
