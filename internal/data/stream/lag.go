@@ -50,3 +50,9 @@ func (g *Group) Lag() (lag int64, known bool) {
 	}
 	return s.Added - g.Read, true
 }
+
+// Unread is Lag without the entries that a trim has removed.
+func (g *Group) Unread() (entries int64, known bool) {
+	entries, known = g.Lag()
+	return min(entries, int64(g.stream.Len())), known
+}

@@ -1,33 +1,45 @@
 package engine_test
 
 import (
-	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
+	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/engine"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
-// Valkey 9.1.0, with which other tests compare, has these two bugs as well. Later releases of it don't.
+// Valkey 9.1.0, with which other tests compare, has these two bugs. Later releases of it don't.
 
-func TestOpenBugWeightOfZeroSpoilsAScore(t *testing.T) {
-	n := newNode(t, engine.Options{})
-	n.expect("ZADD {t}board 700 ann; ZADD {t}members inf ann 1 bo 2 cy", "*[:1 :3]")
-	var symptom error
-	if got := n.do("ZINTER 2 {t}board {t}members WEIGHTS 1 0 WITHSCORES").String(); !strings.Contains(got, ",700") {
-		symptom = fmt.Errorf("a filter of weight 0 left %s", got)
+// Sets with the same members have the same union and intersection. Those of the union are compared with Valkey's.
+func TestIntersectionWeighsAsAUnionDoes(t *testing.T) {
+	numbers := words("0", "inf", "-inf", "700", "-1")
+	for _, packing := range []values.Packing{inMemoryPacking, {StreamedElements: 1}} {
+		n := newNode(t, engine.Options{Packing: packing})
+		for key, stride := range map[string]int{"{t}a": 1, "{t}b": len(numbers)} {
+			n.fill("ZADD", key, 1000, func(i int) []string { return words(numbers[i/stride%len(numbers)], playerName(i)) })
+		}
+		for _, aggregate := range words("SUM", "MIN", "MAX") {
+			for _, weights := range words("1 0", "0 1", "0 0", "1 inf", "-inf 0") {
+				result := func(name string) string {
+					n.expect(name+" {t}r 2 {t}a {t}b WEIGHTS "+weights+" AGGREGATE "+aggregate, ":1000")
+					return n.do("ZRANGE {t}r 0 -1 WITHSCORES").String()
+				}
+				if result("ZINTERSTORE") != result("ZUNIONSTORE") {
+					t.Errorf("they differ for WEIGHTS %s AGGREGATE %s, with %+v", weights, aggregate, packing)
+				}
+			}
+		}
 	}
-	knownbug.Expect(t, "two-bugs-of-valkey", symptom)
 }
 
-func TestOpenBugLagCountsTrimmedEntries(t *testing.T) {
+func TestLagCountsOnlyEntriesThatAreLeft(t *testing.T) {
 	n := newNode(t, engine.Options{})
-	n.do("XADD jobs 1-1 a 1; XGROUP CREATE jobs workers 0; XREADGROUP GROUP workers ann STREAMS jobs >; XADD jobs 2-1 a 2; XADD jobs 3-1 a 3")
-	n.expect("XTRIM jobs MAXLEN 0", ":3")
-	var symptom error
-	if got := n.do("XINFO GROUPS jobs").String(); !strings.Contains(got, `"lag" :0`) {
-		symptom = fmt.Errorf("the group of an empty stream is %s", got)
+	n.do("XADD jobs 1-1 a 1; XADD jobs 1-2 a 1; XGROUP CREATE jobs workers 0; XREADGROUP GROUP workers ann STREAMS jobs >; XADD jobs 2-1 a 2; XADD jobs 3-1 a 3; XADD jobs 4-1 a 4")
+	for length := 5; length >= 0; length-- {
+		n.do("XTRIM jobs MAXLEN " + strconv.Itoa(length))
+		if got := n.do("XINFO GROUPS jobs").String(); !strings.Contains(got, `"lag" :`+strconv.Itoa(min(length, 3))) {
+			t.Errorf("with %d entries, the group is %s", length, got)
+		}
 	}
-	knownbug.Expect(t, "two-bugs-of-valkey", symptom)
 }

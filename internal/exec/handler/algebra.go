@@ -186,7 +186,7 @@ func (c *run) parseAggregate(i int) func(total, score float64) float64 {
 
 func sumScores(total, score float64) float64 { return zeroIfNaN(total + score) }
 
-// lowerScore and higherScore ignore a NaN, which the built-in min and max would spread.
+// lowerScore and higherScore ignore a NaN (see sinceAllWeighAlike), which the built-in min and max would spread.
 func lowerScore(total, score float64) float64 {
 	if score < total {
 		return score
@@ -353,7 +353,10 @@ func (j *combination) keeps(c *run, element *values.Element, others []operand) b
 			return false
 		}
 		if present {
-			element.Score = j.aggregate(element.Score, other.weigh(score))
+			if score = other.weigh(score); c.Level() >= sinceAllWeighAlike {
+				score = zeroIfNaN(score)
+			}
+			element.Score = j.aggregate(element.Score, score)
 		}
 	}
 	return true

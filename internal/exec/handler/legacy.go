@@ -30,6 +30,10 @@ const (
 	sinceIfDifferent = clustermap.Level6
 	// A tie-break that is too small for its score is rounded to none, so that any later one replaces it.
 	sinceTieBreaksLast = clustermap.Level7
+	// An intersection takes 0 times infinity for 0 only in its smallest operand.
+	sinceAllWeighAlike = clustermap.Level7
+	// A group's lag counts the entries that it has missed by a trim.
+	sinceLagIsReadable = clustermap.Level7
 )
 
 // isOld reports whether the call follows release 0.1, even in the texts of errors, since a request ID may have stored one.

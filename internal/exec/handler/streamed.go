@@ -42,6 +42,7 @@ func (j *combination) store(c *run, destination *values.Key) {
 	sources := j.sources(c)
 	// The job may outlast a cancelled call, so it gets nothing that points to a key.
 	rule := scoring{operation: j.operation, aggregate: j.aggregate, sources: len(sources)}
+	rule.keepsNaN = j.operation == intersection && c.Level() < sinceAllWeighAlike
 	rule.weights = values.Grow(c.Tx, rule.weights, len(j.operands))
 	for _, input := range j.operands {
 		c.Tx.Step(1)
@@ -78,6 +79,7 @@ type scoring struct {
 	aggregate func(total, score float64) float64
 	sources   int
 	weights   []operand
+	keepsNaN  bool
 }
 
 func (s scoring) combine(matches []values.Match) (total float64, kept bool) {
@@ -91,7 +93,7 @@ func (s scoring) combine(matches []values.Match) (total float64, kept bool) {
 	}
 	for _, match := range matches[1:] {
 		score := s.weights[match.Source].weigh(match.Score)
-		if s.operation == union {
+		if !s.keepsNaN {
 			score = zeroIfNaN(score)
 		}
 		total = s.aggregate(total, score)

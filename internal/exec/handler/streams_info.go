@@ -94,7 +94,11 @@ func (c *run) entryOrNull(s *stream.Stream, id stream.ID) {
 func (c *run) progress(group *stream.Group) {
 	c.field("last-delivered-id").streamID(group.Last)
 	c.field("entries-read").numberOrNull(group.Read, group.Read != stream.Unknown)
-	c.field("lag").numberOrNull(group.Lag())
+	lag, known := group.Lag()
+	if c.Level() >= sinceLagIsReadable {
+		lag, known = group.Unread()
+	}
+	c.field("lag").numberOrNull(lag, known)
 }
 
 // A pendingList is a group's or a consumer's.
