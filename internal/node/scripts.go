@@ -108,7 +108,11 @@ func (l *librarian) askPrimary(ctx context.Context, id clustermap.PartitionID, f
 }
 
 func (l *librarian) announce(ctx context.Context, news []byte) {
-	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	timeout := announceTimeout
+	if len(news) == 0 { // each node waits for its gateways
+		timeout += library.GatewayPatience
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	frame := append([]byte{scriptsNews}, news...)
 	var told sync.WaitGroup

@@ -11,12 +11,14 @@ import (
 // A flush must empty the gateways' caches too, since a gateway sends the text of a script in a block, and runs one across slots
 // itself. Nodes can't call gateways. So each gateway keeps asking every node how many flushes that has heard of, and the
 // node holds the question until the count changes. The gateway empties its cache before it asks again, which the flush awaits.
+// A flush does not wait for good, so a gateway trusts its cache only for a while after a node has last answered, and otherwise asks the shelf.
 
 const (
 	// FlushPoll is the longest that a node holds the question.
 	FlushPoll = time.Second
-	// gatewayPatience is how long a flush waits for a gateway. One that has hung empties its cache when it comes back.
-	gatewayPatience = 400 * time.Millisecond
+	// cacheLease is that while, and GatewayPatience how long a flush waits for a gateway.
+	cacheLease      = FlushPoll + 300*time.Millisecond
+	GatewayPatience = cacheLease + 100*time.Millisecond
 )
 
 // A flushCount is a node's count of flushes, and what each gateway knows of that.
@@ -63,7 +65,7 @@ func (f *flushCount) await(ctx context.Context, patience time.Duration, holds fu
 func (f *flushCount) tellGateways(ctx context.Context) {
 	var count int64
 	f.change(func() { f.count++; count = f.count })
-	f.await(ctx, gatewayPatience, func() bool {
+	f.await(ctx, GatewayPatience, func() bool {
 		return !slices.ContainsFunc(slices.Collect(maps.Values(f.known)), func(known int64) bool { return known < count })
 	})
 }
@@ -89,14 +91,27 @@ func (l *Library) AwaitFlush(ctx context.Context, connection uint64, known int64
 
 // FollowFlushes keeps a gateway's cache in step with one node, until ask fails. It returns the count to go on from.
 func (l *Library) FollowFlushes(known int64, ask func(known int64) (int64, error)) int64 {
+	l.leaseEnds.CompareAndSwap(nil, new(time.Now().Add(cacheLease))) // the cache begins empty
 	for {
+		asOf := time.Now() // its answer may be read much later
 		count, err := ask(known)
 		if err != nil {
 			return known
 		}
 		if count != known {
 			l.clearCache()
+		} else if time.Since(asOf) >= FlushPoll { // the node has held the question
+			asOf = asOf.Add(FlushPoll)
 		}
 		known = count
+		if ends := asOf.Add(cacheLease); ends.After(*l.leaseEnds.Load()) {
+			l.leaseEnds.Store(&ends)
+		}
 	}
+}
+
+// mayHaveMissedFlush is false at a node.
+func (l *Library) mayHaveMissedFlush() bool {
+	ends := l.leaseEnds.Load()
+	return ends != nil && time.Now().After(*ends)
 }

@@ -2,10 +2,12 @@ package library
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/script"
 )
 
@@ -45,4 +47,46 @@ func TestFlushEndsOnceTheGatewaysHaveEmptiedTheirCaches(t *testing.T) {
 			t.Error("the gateway has not heard of the flush that it missed")
 		}
 	})
+}
+
+// The gateway is paused as it waits for an answer, or just after that has come.
+func TestPausedGatewayAsksTheShelfOnceAFlushHasEnded(t *testing.T) {
+	for _, flushAt := range []time.Duration{FlushPoll / 2, FlushPoll - 1, FlushPoll + 1, 2 * FlushPoll} {
+		synctest.Test(t, func(t *testing.T) {
+			node, gateway := Library{Cache: new(script.Cache)}, Library{Cache: new(script.Cache)}
+			source := script.NewSource([]byte("return 1"))
+			gateway.Cache.Add(source)
+			cmd, _ := command.Parse([][]byte{[]byte("EVALSHA"), source.Digest[:], []byte("1"), []byte("key")})
+			isTrusted := func() bool { return gateway.atHand(&cmd, Use{InBlock: true}) != nil }
+
+			var isPaused atomic.Bool
+			link, cut := context.WithCancel(t.Context())
+			defer cut()
+			resumed := make(chan struct{})
+			go gateway.FollowFlushes(0, func(known int64) (int64, error) {
+				count := node.AwaitFlush(link, 1, known)
+				if isPaused.Load() {
+					select {
+					case <-resumed:
+					case <-link.Done():
+					}
+				}
+				return count, link.Err()
+			})
+			time.Sleep(10*FlushPoll - 1)
+			if !isTrusted() {
+				t.Fatal("a gateway that is in touch does not use its cache")
+			}
+			time.Sleep(2)
+			isPaused.Store(true)
+			time.Sleep(flushAt)
+			if node.Hear(t.Context(), nil); isTrusted() {
+				t.Errorf("it still has a script that was flushed after %v", flushAt)
+			}
+			resumed <- struct{}{} // it reads only the answer that has waited
+			if synctest.Wait(); isTrusted() {
+				t.Errorf("an old answer has renewed its lease, with a flush after %v", flushAt)
+			}
+		})
+	}
 }

@@ -44,6 +44,8 @@ type Library struct {
 	echoes        echoes
 	flushCount    flushCount
 	flushes       atomic.Int32 // under way
+	// leaseEnds is nil at a node. See cacheLease.
+	leaseEnds atomic.Pointer[time.Time]
 	// clearings counts those of the cache.
 	clearing  sync.Mutex
 	clearings atomic.Uint64
@@ -131,6 +133,9 @@ func (l *Library) Ready(cmd *command.Command, use Use, found *Finding) (wait fun
 func (l *Library) atHand(cmd *command.Command, use Use) *script.Source {
 	if use.Function != nil {
 		return use.Function
+	}
+	if isLeftToNode := cmd.HasKey && !use.InBlock; !isLeftToNode && l.mayHaveMissedFlush() {
+		return nil
 	}
 	if cmd.Spec.Is(command.NamesScript) {
 		return l.Cache.ByDigest(cmd.ScriptDigest())
