@@ -208,3 +208,42 @@ func TestForgedStepsInAnyOrderStopNoReplica(t *testing.T) {
 		t.Errorf("only these kinds passed the check: %v", passed)
 	}
 }
+
+func TestOnlyItsOwnUserChangesAShareOrGetsItsReplies(t *testing.T) {
+	ann, eve := requestid.Anybody.Of("ann"), requestid.Anybody.Of("eve")
+	for name, own := range map[string]struct{ sender, owner, finisher requestid.Owner }{
+		"a restricted user":                 {ann, 0, ann},
+		"one who retries through a gateway": {ann, 0, 0},
+		"one who has begun at a gateway":    {0, ann.Checked(), ann},
+		"a restricted gateway":              {ann, eve.Checked(), ann},
+		"an unrestricted user":              {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newSteppingNode(t)
+			n.do("SET vault secret")
+			a := n.attempt("a", "ZINCRBY board 1 m; GET vault")
+			a.step.IsOpen, a.step.Sender, a.step.Owner = true, own.sender, own.owner
+			a.step.Span = a.prepare("GET vault", "opened...").Span
+			a.step.Sender = 0
+			finish := a.order()
+			for range 2 { // while it is locked, and once its replies are stored
+				finish.Sender = eve
+				if answer := a.send(finish, nil, "..."); len(answer.Reply) > 0 {
+					t.Errorf("a stranger got %q", answer.Reply)
+				}
+				finish.Sender = own.finisher
+				a.send(finish, nil, `done *["secret"]`)
+			}
+
+			voter := n.attempt("b", "INCR p; INCR wallet")
+			voter.step.Sender, voter.step.Owner = own.sender, own.owner
+			voter.prepare("INCR wallet", "agreed *[:1]")
+			voter.step.Sender, voter.step.Round = eve, 1
+			voter.prepare("INCR {wallet}guest", "ended")
+			voter.send(twophase.Step{Kind: twophase.Finish, Slot: voter.step.Writers[0], Attempt: voter.step.Attempt, Sender: eve}, nil, "locked")
+			voter.finish(true)
+			n.expect("GET wallet", `"1"`)
+			n.expectSameOnBackup()
+		})
+	}
+}

@@ -66,7 +66,7 @@ func (x *execution) finishOpenShare(lock *twophase.Lock) (twophase.Outcome, erro
 	if lock.ID == nil {
 		return twophase.Done, x.noteAttempt()
 	}
-	return twophase.Done, x.rememberOpenShare(id, lock.HoldsData)
+	return twophase.Done, x.rememberOpenShare(id, lock)
 }
 
 func replyLimitOfShare(id requestid.ID) int {
@@ -127,17 +127,17 @@ func (x *execution) runOpenShare(limit int) {
 }
 
 // requestOfShare returns the request under which a slot keeps the replies of a Finish's share, for as long as its block's request ID lasts (G5).
-func (x *execution) requestOfShare(keep int64) idtable.Request {
+func (x *execution) requestOfShare(keep int64, owner requestid.Owner) idtable.Request {
 	request := attemptOf(x.call.Step)
-	request.Era, request.Keep = x.partition.RequestIDs().Era(), keep
+	request.Era, request.Keep, request.Owner = x.partition.RequestIDs().Era(), keep, owner
 	return request
 }
 
 // rememberOpenShare ends the call's pauses, and stores its output.
-func (x *execution) rememberOpenShare(id requestid.ID, holdsData bool) error {
-	requests := []idtable.Request{x.requestOfShare(id.Keep)}
+func (x *execution) rememberOpenShare(id requestid.ID, lock *twophase.Lock) error {
+	requests := []idtable.Request{x.requestOfShare(id.Keep, lock.Owner)}
 	_, generated := id.Era()
-	requests[0].Private = generated && holdsData
+	requests[0].Private = generated && lock.HoldsData
 	if x.reply != nil {
 		x.idQuotas.noteReply(len(x.out.Body))
 	}
@@ -158,7 +158,7 @@ func (x *execution) repeatOpenShare() error {
 	if x.reply == nil {
 		return nil
 	}
-	outcome, stored, err := x.lookUpID(x.partition, new(x.requestOfShare(x.call.Step.Keep)), x.entry.Time)
+	outcome, stored, err := x.lookUpID(x.partition, new(x.requestOfShare(x.call.Step.Keep, x.call.Step.Sender)), x.entry.Time)
 	if err != nil || outcome != idtable.Stored {
 		return err
 	}

@@ -37,7 +37,7 @@ func (x *execution) prepareShare() (twophase.Outcome, error) {
 	if earlier != nil {
 		isCurrent = s.Round > earlier.Round && !earlier.IsOpen || bytes.HasPrefix(earlier.Payload, x.call.WithoutCounts(x.call.Payload))
 	}
-	if !isCurrent {
+	if !isCurrent || earlier != nil && !earlier.Owner.Answers(s.Sender) {
 		return twophase.Ended, nil
 	}
 	lock := earlier

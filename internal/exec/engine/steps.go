@@ -192,6 +192,8 @@ func (x *execution) applyStep() (err error) {
 			err = x.repeatOpenShare()
 		case lock == nil:
 			answer.Outcome, err = x.finishWithoutLock()
+		case !lock.Owner.Answers(s.Sender):
+			answer.Outcome = twophase.Locked
 		case lock.IsOpen:
 			answer.Outcome, err = x.finishOpenShare(lock)
 		default:

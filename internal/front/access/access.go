@@ -7,6 +7,7 @@ import (
 
 	"lanternfall.example/tallow/internal/front/session"
 	"lanternfall.example/tallow/internal/proto/acl"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -112,7 +113,7 @@ func RestrictScript(s *session.Session, parsed *command.Command, invalid error) 
 }
 
 // Step checks a step of a block across slots, and returns the payload to submit.
-func (c *Check) Step(payload []byte, share *command.Call, step *twophase.Step) ([]byte, error) {
+func (c *Check) Step(payload []byte, share *command.Call, step *twophase.Step, level clustermap.Level) ([]byte, error) {
 	user := RestrictedUser(c.Session)
 	if user == nil {
 		return payload, nil
@@ -142,5 +143,5 @@ func (c *Check) Step(payload []byte, share *command.Call, step *twophase.Step) (
 			return nil, Deny(c.Session, denial)
 		}
 	}
-	return step.Personal(share.RestrictStep(payload, user.ForScripts()), user.Name), nil
+	return step.Personal(share.RestrictStep(payload, user.ForScripts()), user.Name, level), nil
 }

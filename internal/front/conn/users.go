@@ -7,6 +7,7 @@ import (
 
 	"lanternfall.example/tallow/internal/front/access"
 	"lanternfall.example/tallow/internal/proto/acl"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/twophase"
 )
@@ -23,10 +24,10 @@ func (c *Conn) authorize(parsed *command.Command, invalid error) error {
 }
 
 // AuthorizeStep is [access.Check.Step].
-func (c *Conn) AuthorizeStep(payload []byte, share *command.Call, step *twophase.Step) ([]byte, error) {
+func (c *Conn) AuthorizeStep(payload []byte, share *command.Call, step *twophase.Step, level clustermap.Level) ([]byte, error) {
 	check := access.Check{Session: c.session}
 	defer c.giveWayAfter(&check.Meter)
-	return check.Step(payload, share, step)
+	return check.Step(payload, share, step, level)
 }
 
 // giveWayAfter lets other connections have a turn before this one's next command, if matching the user's patterns took long.

@@ -18,7 +18,7 @@ func (h *handler) runStep(op *conn.Call, parsed *command.Command) {
 	kind, err := checker.Check(payload, slot)
 	if err == nil {
 		share, step := checker.Checked()
-		payload, err = h.conn.AuthorizeStep(payload, share, step)
+		payload, err = h.conn.AuthorizeStep(payload, share, step, h.server.currentMap().Level)
 		if err == nil && kind == twophase.Peek {
 			payload, err = twophase.ReadOfPeek(share)
 		}

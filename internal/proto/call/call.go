@@ -252,7 +252,9 @@ func (c *Call) decodeStep() {
 		c.stepMemory = new(twophase.Step)
 	}
 	if c.err = c.stepMemory.Decode(&c.Call); c.err == nil {
-		c.Step = c.stepMemory
+		if c.Step = c.stepMemory; c.Step.Sender != 0 {
+			c.Level = max(c.Level, clustermap.Level7)
+		}
 	}
 }
 

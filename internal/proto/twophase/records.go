@@ -13,6 +13,7 @@ import (
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
+	"lanternfall.example/tallow/internal/proto/requestid"
 )
 
 // Terms are all that a share's outcome depends on, beside its keys. They are those of its Prepare, so
@@ -43,6 +44,8 @@ type Lock struct {
 	IsOpen, HoldsData bool
 	Seq               clustermap.Seq
 	ID                []byte
+	// Owner says whose block it is. No other restricted user may change or finish it, or get its replies. A pop's is requestid.Unowned.
+	Owner requestid.Owner
 	// IsAlone says that such a share holds its keys alone (G1).
 	IsAlone bool
 	// IsPop says that it is a provisional pop, which has no pivot to ask.
@@ -117,6 +120,9 @@ func NewLock(payload []byte, share *command.Call, s *Step, terms Terms) *Lock {
 	}
 	if lock.IsOpen = s.IsOpen && terms.Settings.Level >= clustermap.Level6; lock.IsOpen && s.ID != nil {
 		lock.ID, lock.HoldsData = moved(s.ID), s.HoldsData
+	}
+	if !lock.IsPop && terms.Settings.Level >= clustermap.Level7 {
+		lock.Owner = cmp.Or(s.Sender, s.Owner, requestid.Anybody)
 	}
 	lock.IsAlone = lock.IsOpen && isAloneAt(terms.Settings.Level, share)
 	if share.Follows != nil {

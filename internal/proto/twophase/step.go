@@ -108,6 +108,9 @@ type Step struct {
 	// Attempts are those that a Forget is for.
 	Attempts [][]byte
 
+	// Sender is the restricted user who has sent a Prepare or a Finish, as its node has written it. It needs clustermap.Level7.
+	Sender requestid.Owner
+
 	// Swept marks the steps of a Sweeper, which no client may send.
 	Swept bool
 
@@ -128,6 +131,7 @@ func (s *Step) IsTimed() bool { return s.Time != 0 || s.Span != Span{} }
 //	Finish   | time | after | keep |   if it is open
 //	Forget   | count | attempt ... |
 //	timed    | time | from | until | clock | shows clock | trace |   after those of a Prepare or a Decide
+//	sender   | owner |   last, if flagged
 const (
 	flagWait = 1 << iota
 	flagCommit
@@ -140,6 +144,7 @@ const (
 	flagMayHoldBoard
 	flagInStream
 	flagEndings
+	flagSender
 )
 
 func flagIf(set bool, flag uint64) uint64 {
@@ -156,18 +161,24 @@ func (s *Step) AppendPayload(dst []byte, share *command.Block) []byte {
 }
 
 // Personal returns the payload from which the step was decoded, as the personal request of a restricted user.
-func (s *Step) Personal(payload []byte, user string) []byte {
-	if s.ID == nil || s.Kind == Prepare { // a Prepare neither stores a block's reply nor gets one
-		return payload
-	}
+func (s *Step) Personal(payload []byte, user string, level clustermap.Level) []byte {
 	personal := *s
-	personal.Owner = s.Owner.Of(user)
+	switch {
+	case s.usesLock() && level >= clustermap.Level7:
+		personal.Sender = requestid.Anybody.Of(user)
+	case s.ID == nil || s.Kind == Prepare: // a Prepare neither stores a block's reply nor gets one
+		return payload
+	default:
+		personal.Owner = s.Owner.Of(user)
+	}
 	return command.WithStepHeader(payload, personal.appendHeader(nil))
 }
 
+func (s *Step) usesLock() bool { return s.Kind == Prepare || s.Kind == Finish }
+
 func (s *Step) appendHeader(dst []byte) []byte {
 	flags := flagIf(s.Wait, flagWait) | flagIf(s.Commit, flagCommit) | flagIf(s.HoldsData, flagHoldsData) | flagIf(s.Swept, flagSwept)
-	flags |= flagIf(s.IsTimed(), flagTimed) | flagIf(s.MayLag, flagMayLag) | flagIf(s.IsTrial, flagTrial)
+	flags |= flagIf(s.IsTimed(), flagTimed) | flagIf(s.MayLag, flagMayLag) | flagIf(s.IsTrial, flagTrial) | flagIf(s.Sender != 0, flagSender)
 	flags |= flagIf(s.IsOpen, flagOpen) | flagIf(s.MayHoldBoard, flagMayHoldBoard) | flagIf(s.IsInStream, flagInStream) | flagIf(len(s.Endings) > 0, flagEndings)
 	header := wire.AppendBytes(wire.AppendUint(dst, uint64(s.Kind), flags, uint64(s.Slot)), s.Attempt)
 	header = wire.AppendUint(header, uint64(s.Era), uint64(s.Age))
@@ -193,6 +204,9 @@ func (s *Step) appendHeader(dst []byte) []byte {
 	}
 	if s.IsTimed() {
 		header = wire.AppendUint(s.Span.append(wire.AppendUint(header, uint64(s.Time))), s.Trace)
+	}
+	if s.Sender != 0 {
+		header = wire.AppendUint(header, uint64(s.Sender))
 	}
 	return header
 }
@@ -231,6 +245,11 @@ func (s *Step) Decode(c *command.Call) error {
 			in.Fail()
 		}
 		s.IsTrial, s.Trace = flags&flagTrial != 0 && s.Kind == Decide, in.Uint()
+	}
+	if flags&flagSender != 0 && s.usesLock() {
+		if s.Sender = requestid.Owner(in.Uint()); s.Sender == 0 {
+			in.Fail()
+		}
 	}
 	name, err := requestid.Parse(s.Attempt)
 	s.date = name.Time

@@ -2,7 +2,6 @@ package locktest
 
 import (
 	"bytes"
-	"fmt"
 	"strings"
 	"testing"
 
@@ -11,7 +10,6 @@ import (
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/twophase"
-	"lanternfall.example/tallow/internal/testing/knownbug"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
@@ -38,7 +36,7 @@ func (r *rig) finishMatch(key string) []any {
 	}
 }
 
-func TestOpenBugAStrangerFetchesTheRepliesOfAShare(t *testing.T) {
+func TestAStrangerGetsNoRepliesOfAShare(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, testcluster.Options{Env: []string{testcluster.SteadyPrimaries}})
 	r.expect("OK", "ACL", "SETUSER", "stranger", "on", ">pw", "~guest:*")
@@ -46,18 +44,19 @@ func TestOpenBugAStrangerFetchesTheRepliesOfAShare(t *testing.T) {
 	finish := r.finishMatch("vault")
 	finish[1] = "guest:{vault}" // any key of the slot routes a step
 
-	var symptom error
 	testcluster.Eventually(t, func() error {
 		stranger := redis.NewClient(&redis.Options{Addr: r.Primary("vault").Addr, Username: "stranger", Password: "pw", ReadTimeout: -1})
 		defer stranger.Close()
 		reply, err := stranger.Do(t.Context(), finish...).Text()
 		if strings.Contains(reply, "secret") {
-			symptom = fmt.Errorf("a user who may not read the key got %q", reply)
+			t.Errorf("a user who may not read the key got %q", reply)
 		}
 		if redis.HasErrorPrefix(err, "NOPERM") {
 			return nil
 		}
 		return err
 	})
-	knownbug.Expect(t, "stranger-finishes-a-share", symptom)
+	if reply := r.do(finish...); !strings.Contains(reply, "secret") {
+		t.Errorf("the match's own user got %q", reply)
+	}
 }
