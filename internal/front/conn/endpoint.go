@@ -48,7 +48,7 @@ func (e endpoint) HeldBytes() int {
 
 func (e endpoint) NoteOutput() {
 	e.conn.sentLastAt = e.conn.Now()
-	e.conn.ahead.signs.noteOutput(e.conn.Now())
+	e.conn.ahead.signs.NoteOutput(e.conn.Now())
 	e.conn.noteProgress()
 }
 

@@ -19,7 +19,7 @@ func (c *Conn) receive(data []byte) {
 	c.worker.stats.BytesIn.Add(uint64(len(data)))
 	c.received, c.lastRead = c.received+uint64(len(data)), len(data)
 	c.NoteInput(c.midRequest())
-	c.ahead.signs.noteRead(c.Now(), len(data))
+	c.ahead.signs.NoteRead(c.Now(), len(data))
 	switch {
 	case c.heldBack && c.keepAhead(data):
 	case len(c.input) > 0:

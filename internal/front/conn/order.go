@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/front/pipeline"
+	"lanternfall.example/tallow/internal/front/presence"
 	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -134,21 +135,18 @@ func (c *Conn) endCommand() {
 	}
 }
 
-// leastWindow is less than any socket takes before TCP holds the sender back.
-const leastWindow = 16 << 10
-
 // Backlog implements calls.Client.
 func (e endpoint) Backlog() pipeline.Backlog {
 	c, unread := e.conn, 0
 	hiddenFor := time.Duration(0)
 	if c.state < orphaned {
 		unread = c.socket.UnreadBytes()
-		hiddenFor = c.Now() - c.seenAt(unread)
+		hiddenFor = c.Now() - max(c.pipe.Earliest(), c.ahead.signs.SeenAt(c.socketWith(unread)))
 	}
 	_, seesInput := c.socket.(transport.Pollable)
 	mayHaveMore := !seesInput && (c.heldBack || c.lastRead >= c.worker.scratchBytes) // a read that fills its buffer is the only sign
 	return pipeline.Backlog{
-		IsEmpty: unread == 0 && !c.midRequest() && !mayHaveMore, End: c.received + uint64(unread), MayBlockClient: unread >= leastWindow || mayHaveMore,
+		IsEmpty: unread == 0 && !c.midRequest() && !mayHaveMore, End: c.received + uint64(unread), MayBlockClient: unread >= presence.LeastWindow || mayHaveMore,
 		HiddenFor: hiddenFor,
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/buffers"
+	"lanternfall.example/tallow/internal/front/presence"
 	"lanternfall.example/tallow/internal/front/transport"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
@@ -30,7 +31,7 @@ type readAhead struct {
 	timed    bool
 	// isForHangUp says that it is read although the connection is not jammed.
 	isForHangUp bool
-	signs       signs
+	signs       presence.Signs
 }
 
 // isJammed reports whether the connection can go on only once its client reads.
