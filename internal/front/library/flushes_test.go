@@ -77,7 +77,7 @@ func TestPausedGatewayAsksTheShelfOnceAFlushHasEnded(t *testing.T) {
 			if !isTrusted() {
 				t.Fatal("a gateway that is in touch does not use its cache")
 			}
-			time.Sleep(2)
+			time.Sleep(2 * time.Nanosecond)
 			isPaused.Store(true)
 			time.Sleep(flushAt)
 			if node.Hear(t.Context(), nil); isTrusted() {
