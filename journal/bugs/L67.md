@@ -13,6 +13,16 @@ A node that missed a flush, as in a pause or a cut, kept its cache for ever. It 
 | Leave the digest in a block of one slot | After a flush elsewhere, the gateway would not shelve an `EVAL` again, and a later `EVALSHA` in a block would fail alone |
 | **Tell the gateways** | Chosen. It costs each gateway one idle connection to each node, and nothing for each call |
 
-**Limit.** A process that is paused or cut off during the flush can run the script until it is reached again. The script is the one that its client named.
-
 **Tests.** `TestGatewayRunsNoScriptThatWasFlushedElsewhere`, `TestANodeThatMissedAFlushIsToldAgain` and `TestFlushEndsOnceTheGatewaysHaveEmptiedTheirCaches`.
+
+## A paused gateway
+
+Found by a tester (a model). A gateway that was paused during the flush ran the script in the calls that it read as it woke.
+
+**Fix.** A gateway trusts its cache for 1.3 s after a node's last answer, which it dates by its own question. After that it asks the shelf. A flush waits 1.4 s for a gateway that does not answer, so it outlasts the lease.
+
+**Cost.** A flush takes 1.4 s while a gateway hangs, and 1.9 s while a node does, where it took 0.5 s.
+
+**Still open.** By reading, a node that has missed the flush can run the script until it is told again, which is tried every 0.5 s.
+
+**Test.** `TestPausedGatewayAsksTheShelfOnceAFlushHasEnded`.

@@ -1,6 +1,6 @@
 # A bulk load is refused in a short stall
 
-**Found by** a tester of the fixes to order (a model). It is open, and came with the fix of [a hidden hang-up](hang-up-behind-a-full-socket.md).
+**Found by** a tester of the fixes to order (a model). It came with the fix of [a hidden hang-up](hang-up-behind-a-full-socket.md).
 
 **How it showed.** A client streamed 80 MB of plain `SET`s to a gateway while the backups were paused for 1.1 s. All but the first 50 were refused. Release 0.5.0 ran them all.
 With no fault, 24 clients streamed slow scripts to a gateway. Ten were refused within 5 s, although the queue moved, and none by 0.5.0. The gateway grew to 816 MiB, against 262. A `BLPOP` with 80 MB behind it is refused too.
@@ -8,9 +8,27 @@ Pipelines of 10 MB passed, 16 at a time. No refused write runs.
 
 **Cause.** Such a client fills all that may be read ahead, so only a reply can show that it is there. After 0.9 s without one it counts as gone. That keeps the rule for hang-ups, and breaks the one that overload pushes back before it refuses.
 
-**What would fix it.** Its old writes could be held, and not cancelled, until the reply of a logged one is a sign or the timeout comes. A gateway's lease is for a whole link, so it would have to withdraw them and send them again. And a connection with nothing in the log would still get no sign.
+**Fix** (`front/presence`). A client that has closed can send no more than its kernel holds, which by default is 4 MiB. So 6 MiB of new input shows that it was there when that began to come. A stalled connection that holds as much is now left unread for 0.5 s after each sign, where it was read to the limit at once. The same 64 MiB then last for over 5 s, which is longer than any stall before the timeout.
+In the stall above, all 80,000 writes ran, against none, and the gateway took 134 MiB, against 193.
 
-**What is fixed.** The first refusal blamed something else: `CLUSTERDOWN the partition has no working primary`, `CLUSTERDOWN the gateway cannot use the cluster`, or an earlier refusal that had never been. A command that is cancelled for a hidden client now gets `TRYAGAIN too much input is waiting`. One in doubt keeps its `UNKNOWN`. At a gateway, the first refusal of a stream of writes can still blame an earlier one. The likely cause is that the driver gives up what follows a cancelled write, which then commits after all.
+**Cost.** A hang-up behind over 6 MiB is noticed up to 0.5 s later. A client whose kernel holds more hides one for another 0.5 s for each 6 MiB. A pop can't bear that, so a connection with one is read as before.
 
-**Test.** `TestOpenBugBulkLoadIsRefusedInAShortStall`, and `TestWriteThatIsGivenUpForAHiddenClientSaysSo`.
+**Its error.** The first refusal blamed something else: `CLUSTERDOWN the partition has no working primary`, `CLUSTERDOWN the gateway cannot use the cluster`, or an earlier refusal that had never been. A command that is cancelled for a hidden client now gets `TRYAGAIN too much input is waiting`. One in doubt keeps its `UNKNOWN`. At a gateway, the first refusal of a stream of writes can still blame an earlier one. The likely cause is that the driver gives up what follows a cancelled write, which then commits after all.
+
+**Tests.** `TestBulkLoadOutlastsAShortStall`, `TestBulkLoadIsReadOnlyAsFarAsItTakesToSeeItsClient` and `TestWriteThatIsGivenUpForAHiddenClientSaysSo`.
 Three tests of reading ahead met this bug when their process was paused for a second. They now send their bulk only once their first write has run.
+
+## Still open
+
+The 24 clients with slow scripts are still refused, and the gateway still grows to its budget: 17 of them within 20 s, at 902 MiB, on a very busy machine. A node gives its connections turns, but a gateway's clients share one queue. Each has 1,024 commands in that, so it goes without a reply for as long as all of those take.
+Without a reply to send, or memory to read into, a client that has left looks the same as one that has stayed. So the cure must shorten that gap.
+
+| cure, judged by reasoning | why it was not built |
+| --- | --- |
+| Hold the old writes, and don't cancel them | A connection with nothing in the log would never get a sign |
+| Keep the last bytes of some replies back, and send one to draw a reset | It delays replies, and does nothing before the first |
+| Send a byte of urgent data | A second one, or a middlebox, puts it into the stream |
+| Shrink a connection's pipeline while its replies are slow | A slow disk looks the same, and a bulk load would then crawl |
+| Have the primary give turns to a gateway's clients | It is the likeliest, but changes how every request of a gateway is held |
+
+`TestOpenBugBulkLoadIsRefusedWithoutMemoryToSeeItsClient` shows the refusal.

@@ -30,6 +30,30 @@ Found by a tester of this fix (a model).
 
 **Cost.** Under such a flood, a nearly full disk refuses writes earlier, until the backlog has been applied. No write pays for it.
 
-**What is left.** This made the failure rarer, and did not end it. On a very busy machine, the flood of 16 KB values stopped nodes in every run before, and still does in some. A backup can't know what its primaries have admitted and not sent, and a small disk's reserve is only 32 MiB. The floor may also count too little: the end of a flush is taken to cover the memtable that was still open when it began. No test shows this every time, since it takes a store that lags by seconds.
+**What was left.** This made the failure rarer, and did not end it. On a very busy machine, the flood of 16 KB values stopped nodes in every run before, and still did in some. A backup can't know what its primaries have admitted and not sent, and a small disk's reserve is only 32 MiB. The floor may also count too little: the end of a flush is taken to cover the memtable that was still open when it began. No test shows this every time, since it takes a store that lags by seconds.
 
 **Tests.** `TestWritesInOpenLayersAreCountedAgainstTheDisk` and `TestEntriesThatLeaveMemoryStillCountAsUnapplied`.
+
+## The log took the space of flushes
+
+Found by reading, after the above (a model).
+
+**Cause.** Three things let a node take in more than it could flush.
+
+- The end of a flush was taken to cover all that Pebble had been given as it began. In a flood the open memtable is nearly full by then, so the floor lacked up to 64 MiB, which is twice a small disk's reserve.
+- The space was as of the last measurement, and that waits for Pebble's manifest, which is slow just when the store lags. What was logged meanwhile counted for nothing.
+- A backup that catches up gets entries whatever it has told its primaries. Its log could take all but 4 MiB, and its next flush then found no space. So did the flush of each replay.
+
+**Fix.** A flush takes only the size of its memtables off the floor. Each tick charges twice what has been logged since the last measurement. And the log begins no segment while the flushes to come, and two segments, don't fit (`Store.AwaitRoomForLog`). It first gives up what it keeps for laggards. So whatever has been logged can be stored, and storing it frees the log.
+
+| other cure, judged by reasoning | why not |
+| --- | --- |
+| A primary subtracts what it has sent since a backup's last report | A backup that is silent must hold up no write, and that is the one which falls behind |
+| A backup refuses entries below its reserve | The deletes that would make room are behind those entries, while its reports stop every write |
+| The log waits for as long as it takes | A job that waits for space would wait for a delete that can't be logged. So the wait ends after 3 s in which the store writes nothing |
+
+**Cost.** On a nearly full disk, a flood stalls the log until a flush has ended, and a stall of over a second fails the node's primaries over. A write pays two more loads of a counter.
+
+**What is left.** A node whose data does not fit exits, as it does if another program fills its disk. A flood can do that to a node with much less space than the others, if it is silent meanwhile.
+
+**Tests.** `TestFlushLeavesTheOpenMemtableInTheFloor`, `TestLoggedBytesAreChargedUntilTheyAreMeasured`, `TestLogWaitsOnlyWhileItWouldTakeTheSpaceOfFlushes` and `TestLogBeginsNoSegmentUntilThereIsRoom`.

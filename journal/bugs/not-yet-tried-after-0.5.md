@@ -4,7 +4,6 @@
 
 | how it shows | where to start |
 | --- | --- |
-| A gateway that was paused during a `SCRIPT FLUSH` runs the flushed script | Its cache needs a lease, as its users have. See [L67](L67.md) |
 | A cluster client that subscribes to keyspace events at every node hears each event from all of them | Every node delivers the whole cluster's events, which the manual promises |
 | One node answers a cluster client's `FUNCTION LOAD` with "already exists", though that call loaded the library | `front/library/echoes.go` |
 | With the redis-py adapter, a cluster client's `FUNCTION` commands return one value, and not one for each node | `adapters/python` |

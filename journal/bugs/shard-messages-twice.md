@@ -1,5 +1,7 @@
 # ioredis heard each shard message twice after a move
 
+**The fix below has been replaced.** A node now closes a subscriber only [once its client has subscribed elsewhere](shard-subscribers-miss-a-move.md).
+
 **Found by** a tester of the clients (a model).
 
 **How it showed.** With `shardedSubscribers`, ioredis heard each message twice once the channel's slot had moved or got edges, and went on hearing them after `SUNSUBSCRIBE`.
@@ -15,8 +17,6 @@
 
 **Cost.** Such a subscriber misses what is published until it has connected again, and knows it. Subscribers at a gateway, at other nodes, and of the Go client still outlast moves.
 
-**Test.** `TestShardSubscriberIsDisconnectedWhenItsSlotLeaves`.
-
 ## The first fix sent ioredis to a third node
 
 **Found by** a tester of the fixes (a model). Five ioredis clients went through 16 moves and changes of edges, and 48 of their 80 messages came two to four times.
@@ -27,9 +27,7 @@
 
 **Cost.** A client that fetches the slots for another reason during those steps can hear messages twice until they end.
 
-**Test.** `TestShardSubscriberStaysUntilItsPartitionServesAgain`.
-
-The fix as a whole also makes [other libraries miss messages](shard-subscribers-miss-a-move.md).
+The fix as a whole also made [other libraries miss messages](shard-subscribers-miss-a-move.md).
 
 ## Still open
 

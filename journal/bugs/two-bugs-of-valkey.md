@@ -1,10 +1,12 @@
 # Two wrong answers that Valkey has since fixed
 
-**Open.** No fix has been tried. Valkey 9.1.0 gives the same answers, and the engine's tests compare with it, so a fix needs those tests to know the difference.
+**Found by** a tester who read outside documents (a model). Valkey 9.1.0 gives the same answers.
 
-**Found by** a tester who read outside documents (a model).
-
-| how it shows | cause | test |
+| how it showed | cause | test |
 | --- | --- | --- |
-| `ZINTER` with a weight of 0 gives a score of 0 if the weighted set has an infinite score there, and is the larger | Only the first operand's product is turned from NaN into 0 (`handler/algebra.go`, `handler/streamed.go`) | `TestOpenBugWeightOfZeroSpoilsAScore` |
-| A group's lag is above 0 on a stream that a trim has emptied | The lag counts entries that were added, and not those that are left (`stream/lag.go`) | `TestOpenBugLagCountsTrimmedEntries` |
+| `ZINTER` with a weight of 0 gave a score of 0 if the weighted set had an infinite score there, and was the larger | Only the first operand's product was turned from NaN into 0 | `TestIntersectionWeighsAsAUnionDoes` |
+| A group's lag was above 0 on a stream that a trim had emptied | The lag counted entries that were added, and not those that were left | `TestLagCountsOnlyEntriesThatAreLeft` |
+
+**Fix.** Every product that is NaN counts as 0, and a lag is at most the stream's length. Both start at level 7, since a logged command or script may store the result.
+
+**The comparison with Valkey** had to learn the difference (`engine/equivalence_test.go`). It no longer sends an intersection with a weight of 0 or infinity. The first test compares those with unions, which it does send. It lowers Valkey's lags to the stream's length where the reply shows that, and in `XINFO GROUPS` accepts a lower lag.

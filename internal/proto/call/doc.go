@@ -13,6 +13,7 @@
 //     that declares no key may carry its seed. A payload may then end with the counts of its messages' subscribers
 //     (proto/command/counts.go) and its scripts' answers about them (proto/command/scriptinputs.go). It may also name a
 //     provisional pop, which locks its keys until a step ends it. From level 6 such a pop may name the one that it follows.
+//     From level 7 a Prepare or a Finish may name the restricted user who has sent it.
 //   - 0x02, from level 6, is the same under IFWATCHED. Its token follows the request ID.
 //   - 0x03, from level 6, is a call that runs ahead of open shares. It has the last entry whose share it has waited for, and then
 //     its own payload.

@@ -30,7 +30,7 @@
 //   - T3: A share runs with the time, seed and limits of its Prepare. So a locked key does not expire, and the vote
 //     holds (exec/engine/participant.go).
 //   - T4: A slot remembers each attempt that it has locked for, like a request ID (exec/engine/participant.go).
-//   - T5: Locks and outcomes belong to an attempt, not to its request ID (records.go).
+//   - T5: Locks and outcomes belong to an attempt, not to its request ID. No other restricted user may change or finish a lock (records.go).
 //   - T6: Once a Decide has been sent, only the pivot's word frees a lock (client/coordinator/decide.go, sweeper.go).
 //   - T7: The pivot bars each attempt that it does not commit, for as long as it would accept its date (exec/engine/pivot.go).
 //   - T8: A commit record stays until every share has run (client/coordinator/decide.go, sweeper.go).
