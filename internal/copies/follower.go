@@ -138,7 +138,7 @@ func (f *Follower[R]) Due(now time.Duration) (at time.Duration, isWanted bool) {
 	case !isMark && !f.isDrained(): // its changes could pass a mark, or lack a write
 		return 0, false
 	case f.IsPulling():
-		isWanted = (!f.isCurrent || len(f.uncovered) > 0) && (f.isChained || isMark) && len(f.flights) < mostUnderWay
+		isWanted = (!f.isCurrent || len(f.uncovered) > 0) && (f.isChained || isMark) && len(f.flights)-f.oldestUnanswered() < mostUnderWay
 		if f.kind == changes.Partial { // each brings only so much, and more changes come meanwhile
 			return f.leftAt + leastSpacing, isWanted
 		}

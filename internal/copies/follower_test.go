@@ -138,3 +138,40 @@ func TestAFollowerThatIsBehindPullsAsOftenAsItMay(t *testing.T) {
 		t.Errorf("the next pull is due in %v, and wanted: %t", due-s.now, isWanted)
 	}
 }
+
+// A mark that has its reply may wait long for its changes. If that kept others from leaving, the copy would never catch up.
+func TestACopyThatIsBehindItsMarksCatchesUp(t *testing.T) {
+	const trip, step, changesInStep = 50 * time.Millisecond, leastSpacing, 200
+	s, place := newChainScene(t), new(Place)
+	s.ring.Limit = 64 << 20
+	for range 40 * changes.PullBytes / len("mmmmm") {
+		s.write()
+	}
+	type reply struct {
+		due    time.Duration
+		ticket changes.Ticket
+		pull   changes.Pull
+	}
+	var replies []reply
+	s.follower.Write(place, s.now)
+	s.follower.Arrive(0, place, false, s.now)
+	for end := s.now + 20*trip; s.now < end; s.now += step {
+		for range changesInStep {
+			s.write()
+		}
+		if due, isWanted := s.follower.Due(s.now); isWanted && due <= s.now {
+			cursor, _ := s.follower.Pull(s.now)
+			replies = append(replies, reply{s.now + trip, cursor.Ticket, s.answer(cursor)})
+		}
+		if len(replies) > mostUnderWay {
+			t.Fatalf("%d pulls are under way", len(replies))
+		}
+		for ; len(replies) > 0 && replies[0].due <= s.now; replies = replies[1:] {
+			s.follower.Receive(replies[0].ticket, &replies[0].pull, s.now, nil)
+			if replies[0].pull.Kind == changes.Present {
+				return
+			}
+		}
+	}
+	t.Errorf("the copy is %d changes behind", s.ring.Head()-s.follower.State().Version)
+}
