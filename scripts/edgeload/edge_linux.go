@@ -103,6 +103,25 @@ func (e *edge) submit(burst []workload.Operation, now time.Duration) {
 }
 
 func (e *edge) update(op workload.Operation, place *copies.Place, now time.Duration) {
+	caller := e.client.Caller
+	if !*direct {
+		caller = e.joinStream(place, now)
+	}
+	e.underWay++
+	caller.Send(context.Background(), driver.Callback(func(_ driver.Reply, err error) {
+		at := clock()
+		e.post(func() {
+			if e.underWay, e.updates = e.underWay-1, append(e.updates, at-now); !*direct {
+				e.follower.Wrote(err != nil, at)
+			}
+			if err != nil {
+				e.fail(err)
+			}
+		})
+	}), "zincrby", board, int(op.Value), workload.Name(op.Subject))
+}
+
+func (e *edge) joinStream(place *copies.Place, now time.Duration) driver.Caller {
 	isFirst, mark, hasMark := e.follower.Write(place, now)
 	if isFirst {
 		e.stream, e.turn = e.client.Stream().ForMany(), call.Turn{Refusals: new(call.Refusals), Since: 1, Patient: true}
@@ -110,16 +129,7 @@ func (e *edge) update(op workload.Operation, place *copies.Place, now time.Durat
 	if hasMark {
 		e.pull(mark, true)
 	}
-	e.underWay++
-	e.nextInStream().Send(context.Background(), driver.Callback(func(_ driver.Reply, err error) {
-		at := clock()
-		e.post(func() {
-			e.underWay, e.updates = e.underWay-1, append(e.updates, at-now)
-			if e.follower.Wrote(err != nil, at); err != nil {
-				e.fail(err)
-			}
-		})
-	}), "zincrby", board, int(op.Value), workload.Name(op.Subject))
+	return e.nextInStream()
 }
 
 func (e *edge) nextInStream() driver.Caller {

@@ -31,6 +31,7 @@ var (
 	count       = flag.Int("edges", 32, "how many edges")
 	rates       = flag.String("rates", "100000", "updates a second, for each run in turn; each comes with three reads")
 	mix         = flag.String("mix", "event", "event, or scores for updates without reads")
+	direct      = flag.Bool("direct", false, "send updates straight to the primary, as the Go client does, so that no pull is a mark")
 	gap         = flag.Duration("gap", 1333*time.Microsecond, "the time between an edge's batches")
 	members     = flag.Int("members", 4_000_000, "the size of the board")
 	duration    = flag.Duration("duration", 5*time.Second, "the length of each run")
