@@ -63,13 +63,13 @@ func (m *Monitor) Examine(now time.Duration, sample Sample, links []*Link) {
 	}
 	m.crowd.observe(sample, live)
 	levels := sample.levels(live, m.Crowding())
-	levels[Withheld] = m.trials.observe(now, sample, live)
+	levels[Withheld] = m.trials.observe(now, sample, live, m.limps[Withheld])
 	for i, level := range levels {
 		sign := Sign(i)
 		usual, known := usualLevel(live, sign)
 		limit, limped := limits[sign], m.limps[sign]
 		most := limit.over(broken.If("a node that limps is not compared with its peers", 0, usual))
-		standsOut, harms := level > most, sample.harms(sign) && (sign != Withheld || m.trials.isSaturated())
+		standsOut, harms := level > most, sample.harms(sign) && (sign != Withheld || m.trials.isSaturated() || limped)
 		switch {
 		case level == unmeasured || !known || standsOut && !harms:
 			m.weigh(sign, -sample.Length/blindFading)
@@ -125,7 +125,9 @@ func (m *Monitor) Limp() clustermap.Bar {
 // as slow and not limp, since it keeps nobody waiting.
 func (m *Monitor) IsClearlyBetter(link *Link) bool {
 	for sign, limps := range m.limps {
-		if theirs := link.heard.Levels[sign]; limps && theirs != unmeasured && m.peaks[sign] <= limits[sign].over(theirs) {
+		switch theirs := link.heard.Levels[sign]; {
+		case !limps, theirs == unmeasured && Sign(sign) != Withheld: // without a trial, it has no processor to spare
+		case theirs == unmeasured, m.peaks[sign] <= limits[sign].over(theirs):
 			return false
 		}
 	}

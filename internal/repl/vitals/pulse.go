@@ -58,7 +58,7 @@ func (m *Monitor) Pulse(now time.Duration, link *Link) (pulse Pulse, due bool) {
 	}
 	link.pulsedAt = now
 	pulse = Pulse{Sent: now, Turn: m.turn, Condition: m.Condition(), Levels: m.Levels(now), Packets: link.told}
-	pulse.IsLong, pulse.AsksForTrials = m.HasLevel7, m.HasLevel7 && now < m.trials.askUntil
+	pulse.IsLong, pulse.AsksForTrials = m.HasLevel7, m.HasLevel7 && m.trials.asks
 	if link.heard.Sent != 0 {
 		pulse.Echo = link.heard.Sent + now - link.heardAt
 	}

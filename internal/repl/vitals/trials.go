@@ -13,7 +13,8 @@ const (
 	// A core is saturated if it has lately worked for saturatedShare of the time. That fades by busyFading in each period.
 	saturatedShare, busyFading = 0.85, 0.7
 	// Trials go on for trialsLast after that, so that a load which comes in peaks needs no new ones.
-	trialsLast = 3 * time.Second
+	// While the node limps by them they go on for up to limpTrialsLast, or it would seem well for want of load and get that back.
+	trialsLast, limpTrialsLast = 3 * time.Second, 10 * time.Minute
 	// Their times fade by trialFading in each period, and count once they add up to leastTried.
 	trialFading, leastTried = 0.92, 60 * time.Millisecond
 )
@@ -21,18 +22,20 @@ const (
 type trials struct {
 	busy            float64
 	tried, withheld float64 // recent seconds
-	// askUntil is for how long the node asks its peers for trials. isWanted says that it or one of them does.
-	askUntil time.Duration
-	isWanted bool
+	saturatedAt     time.Duration
+	// asks says that the node asks its peers for trials, and isWanted that it or one of them does.
+	asks, isWanted bool
 }
 
 // observe returns the level of the sign Withheld.
-func (t *trials) observe(now time.Duration, sample Sample, links []*Link) float64 {
+func (t *trials) observe(now time.Duration, sample Sample, links []*Link, limps bool) float64 {
 	t.busy = busyFading*t.busy + (1-busyFading)*min(sample.Busy.Seconds()/sample.Length.Seconds(), 1)
 	if t.isSaturated() {
-		t.askUntil = now + trialsLast
+		t.saturatedAt = now
 	}
-	t.isWanted = now < t.askUntil || slices.ContainsFunc(links, func(link *Link) bool { return link.heard.AsksForTrials })
+	since := now - t.saturatedAt
+	t.asks = t.saturatedAt != 0 && (since < trialsLast || limps && since < limpTrialsLast)
+	t.isWanted = t.asks || slices.ContainsFunc(links, func(link *Link) bool { return link.heard.AsksForTrials })
 	t.tried, t.withheld = trialFading*t.tried+sample.Tried.Seconds(), trialFading*t.withheld+sample.Withheld.Seconds()
 	if sample.Tried == 0 || t.tried < leastTried.Seconds() {
 		return unmeasured

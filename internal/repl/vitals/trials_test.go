@@ -49,9 +49,12 @@ func TestASaturatedCoreLimpsOnlyWhereItsHostWithholdsMoreThanOthers(t *testing.T
 				t.Errorf("%d trials were made", made)
 			}
 			c.nodes[0].sample.Busy = 0
-			c.passWithTrials(2*trialsLast, test.withheld...)
-			if c.passWithTrials(time.Second, test.withheld...) > 0 || c.nodes[0].Limp() != clustermap.NoBar {
-				t.Error("the trials or the limp outlast the load")
+			if c.passWithTrials(time.Minute, test.withheld...); c.nodes[0].Limp() != test.want {
+				t.Errorf("without its load, %v", c.nodes[0].Limp())
+			}
+			c.passWithTrials(2*trialsLast, 0, 0, 0)
+			if c.passWithTrials(time.Second, 0, 0, 0) > 0 || c.nodes[0].Limp() != clustermap.NoBar {
+				t.Error("the trials or the limp outlast their cause")
 			}
 		})
 	}
