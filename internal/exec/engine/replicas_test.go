@@ -37,7 +37,7 @@ func TestEntryThatStartsAgainForgetsWhatItHadRead(t *testing.T) {
 	}
 }
 
-// One log, with every command in every form that a call of one slot can take, is applied by replicas that are preempted,
+// One log, with every command in every form that a call can take, is applied by replicas that are preempted,
 // restarted and refilled at random. They are compared after each entry, since a lock or a grant differs only briefly.
 func TestNoOutcomeDependsOnWhatAReplicaHasBeenThrough(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*replicaSeeds; seed++ {
@@ -96,7 +96,7 @@ func compareReplicas(t *testing.T, seed uint64) {
 			}
 		}
 	}
-	if stats := calm.engine.Stats(); locks == 0 || stats.Retries == 0 || stats.GrantsExceeded == 0 {
+	if stats := calm.engine.Stats(); locks == 0 || stats.Retries == 0 || stats.Blocks.Committed == 0 || stats.GrantsExceeded == 0 {
 		t.Errorf("too little was covered: %d locks, and %+v", locks, stats)
 	}
 }
@@ -130,17 +130,20 @@ type formMaker struct {
 	level   clustermap.Level
 	retries [][]byte
 	lastPop []byte
+	// attempts are those of blocks across slots.
+	attempts [][]byte
 }
 
 func (m *formMaker) next() []byte {
 	var settings clustermap.Settings
 	var locks []*twophase.Lock
+	var outboxEnd uint64
 	m.node.onCore(func() {
 		p := m.node.engine.Store().Partition(testPartition)
-		settings, locks = p.Settings(), p.Blocks().Locks()
+		settings, locks, outboxEnd = p.Settings(), p.Blocks().Locks(), p.State().Feeds.Tail
 	})
 	switch grant := settings.DiskGrant; {
-	case settings.Level == 0, m.IntN(300) == 0:
+	case settings.Level == 0, m.IntN(150) == 0:
 		return m.settings()
 	case !grant.Given, grant.StoppedAt != 0 && m.chance(80), m.chance(2):
 		room := oneOf[int64](m.Rand, 0, 4000, 4000, 1<<30)
@@ -148,6 +151,9 @@ func (m *formMaker) next() []byte {
 	case len(locks) > 0 && m.chance(40):
 		lock := oneOf(m.Rand, locks[0], oneOf(m.Rand, locks...))
 		verdict := twophase.FinishOfPop(lock.Attempt, lock.Slot, m.chance(70))
+		if !lock.IsPop {
+			verdict = twophase.Step{Kind: twophase.Finish, Slot: lock.Slot, Attempt: lock.Attempt, Commit: verdict.Commit, IsOpen: lock.IsOpen, Turn: twophase.Turn{Time: m.node.now}}
+		}
 		verdict.Swept = m.chance(10)
 		return verdict.AppendPayload(nil, nil)
 	case len(m.retries) > 0 && m.chance(5):
@@ -156,6 +162,12 @@ func (m *formMaker) next() []byte {
 			command.MarkResent(retry)
 		}
 		return retry
+	case m.IntN(200) == 0:
+		return oneOf(m.Rand, nil, requestFor("FLUSHALL").Payload, call.DeliveryPayload(outboxEnd))
+	case m.level >= clustermap.Level7 && m.IntN(500) == 0:
+		return requestFor("FLUSHIDS").Payload
+	case m.chance(20):
+		return m.step()
 	case m.chance(10):
 		return m.node.block(m.refill()...).AppendPayload(nil)
 	case m.level >= clustermap.Level7 && m.chance(1):
@@ -170,11 +182,37 @@ func (m *formMaker) settings() []byte {
 		settings.StoredReplyBytes, settings.SortedSetBytes, settings.CallBytes, settings.CallVisits = 2000, 6000, 48<<10, 3000
 	}
 	if m.chance(50) {
-		events := feedOf("*")
-		events.Revision = uint64(len(m.node.log) + 1)
+		events := feedOf(oneOf(m.Rand, "*", "{t}[hs]*"))
+		events.Revision, events.Notify = uint64(len(m.node.log)+1), oneOf(m.Rand, 0, clustermap.NotifyExpired|clustermap.NotifyKeyevent)
+		events.Feeds[0].ID = events.Revision
 		settings.Events = events.Pack()
 	}
+	switch n := m.node; m.IntN(8) {
+	case 0:
+		step := oneOf[int64](m.Rand, -3_600_000, 3_600_000)
+		n.now, n.stepped = n.now+step, n.stepped+step
+		settings.ClockEpoch, settings.ClockStepped = clustermap.Version(len(n.log)+1), n.stepped
+	case 1:
+		n.epoch = n.epoch.NextGeneration()
+	case 2:
+		n.wait(oneOf(m.Rand, time.Minute, 20*time.Minute)) // which request IDs don't outlast
+	}
 	return call.SettingsPayload(settings)
+}
+
+// step returns one of a block across slots.
+func (m *formMaker) step() []byte {
+	for len(m.attempts) < 3 || m.chance(20) { // the latest few, which have yet to end
+		m.attempts = append(m.attempts[max(len(m.attempts)-2, 0):], m.node.newStep(0).Attempt)
+	}
+	f := forger{generator: m.generator, node: m.node, attempts: m.attempts, ids: [][]byte{m.attempts[0], append([]byte("keep-600-"), m.attempts[1]...)}}
+	for {
+		step, share := f.step([]byte(m.key()))
+		payload := step.AppendPayload(nil, share)
+		if _, err := new(twophase.Checker).Check(payload, step.Slot); err == nil {
+			return payload
+		}
+	}
 }
 
 // related returns commands of one slot, most of which have the same first key.
