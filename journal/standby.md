@@ -105,7 +105,6 @@ It found one fault, in new code: after `forget` without an instant, a node that 
 - A source's node serves until it or its controllers [hear of the promotion](bugs/old-source-serves-without-controllers.md).
 - Standbys of one source know nothing of each other, so [two can be promoted](bugs/two-successors.md) while it is away.
 - While a partition is copied anew, one replica alone holds the instant.
-- A folder put together from data of before `follow` and a log of after it would [pass for the source's](bugs/standby-mixes-a-folder.md). The simulator's random runs do not make one.
 - A source that goes back to old folders is [not always noticed](bugs/standby-follows-a-rollback.md).
 - Only `follow` compares the nodes' memory. A smaller node that joins later, or an old source after a switch, runs under the other cluster's limits.
 - Edges are recruited only after promotion, so an event is overloaded until they have filled.

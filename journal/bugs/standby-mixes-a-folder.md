@@ -1,11 +1,11 @@
-# A standby's replica takes its own old data for the source's
+# A standby's replica took its own old data for the source's
+
+**A fault of the simulator.** No release has this bug.
 
 **Found by** the standby's simulator, which has left this fault out since.
 
-**How it shows.** A node of a standby starts on a folder that has data from before `follow`, and a log and a map from after it. It applies the source's later entries to its own data, and counts as a holder of the instant.
+**How it showed.** A simulated node of a standby started on a folder that had data from before `follow`, and a log and a map from after it. It applied the source's later entries to its own data, and counted as a holder of the instant. Both clusters begin in epoch 1, so the data's position is in the pulled log too.
 
-**Cause.** Both clusters begin in epoch 1, so the data's position is in the pulled log too. A whole old folder is known by the last map that its log has noted, but the data names no map.
+**Why a real node does not.** Each flush of the store has a stamp, which the node notes in its log. A replica pulls nothing until the deletion of its own data has been flushed, so that stamp is ahead of every pulled entry. A start that finds the older store sets both aside, and the node is filled anew. The simulated disks have no stamps. The first analysis, that the data would have to name its cluster, overlooked them.
 
-**Still open.** The data would have to name the cluster whose entries it was made from, which changes a stored format. That has not been tried.
-
-**Test.** `TestOpenBugAStandbyTakesItsOwnOldDataForTheSources`.
+**Test.** `TestStandbysStoreFromBeforeItFollowedIsNotUsed` puts such a folder together for a real node, and compares its digests with the source's. It fails if the stamps are not checked. It replaces the simulator's scenario, which was expected to fail.

@@ -63,26 +63,53 @@ func fileWith(node *process, value []byte) (found string) {
 // The log may have been trimmed to the newer store, with nothing left in it to show a gap.
 func TestOlderStoreBesideANewerLogIsNotUsed(t *testing.T) {
 	scenario(t, testcluster.Options{}, func(r *rig) {
-		node, old := r.Primary(board), t.TempDir()
-		store := filepath.Join(node.Dir, "store")
-		node.Stop()
-		if err := os.CopyFS(old, os.DirFS(store)); err != nil {
-			t.Fatal(err)
-		}
+		node := r.Primary(board)
+		putBack := saveStore(t, node)
 		r.mend()
 		r.update(1000)
 		node.Stop()
 		r.mend() // a start notes the flush with which the last run ended
 		node.Stop()
-		if err := errors.Join(os.RemoveAll(store), os.CopyFS(store, os.DirFS(old))); err != nil {
-			t.Fatal(err)
-		}
+		putBack()
 		r.mend()
 		if !wasRebuilt(node) {
 			t.Error("the older store passed for the node's")
 		}
 		r.expectBoardOnEveryReplica(1000)
 	})
+}
+
+// Both clusters have written in their first epoch, so the old data's positions are in the pulled log too.
+// But the log has noted the flush that deleted that data, ahead of all that it has pulled.
+func TestStandbysStoreFromBeforeItFollowedIsNotUsed(t *testing.T) {
+	source, standby := startRegions(t, 3, 3)
+	node := standby.Nodes[0]
+	putBack := saveStore(t, node)
+	standby.undoFaults()
+	source.update(100)
+	standby.follow(source)
+	standby.expectSameData(source)
+	node.Kill()
+	putBack()
+	node.Start()
+	standby.expectSameData(source)
+	if !wasRebuilt(node) {
+		t.Error("its own data passed for the source's")
+	}
+}
+
+// saveStore stops a node, and copies its store without its log.
+func saveStore(t *testing.T, node *process) (putBack func()) {
+	store, old := filepath.Join(node.Dir, "store"), t.TempDir()
+	node.Stop()
+	if err := os.CopyFS(old, os.DirFS(store)); err != nil {
+		t.Fatal(err)
+	}
+	return func() {
+		if err := errors.Join(os.RemoveAll(store), os.CopyFS(store, os.DirFS(old))); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 // Their logs still say how far the partition had got, so the third copy is known to be whole.

@@ -91,8 +91,8 @@ func (w *world) awaitInstant() {
 	})
 }
 
-// hasOwnData reports whether a standby's folder has data from before it followed. Nothing could tell that from the source's,
-// if it were put together with a later log and map.
+// hasOwnData reports whether a standby's folder has data from before it followed. A real node refuses that beside a later log,
+// by the stamps of its flushes, which the simulated disks lack.
 func (w *world) hasOwnData(d *disk) bool {
 	return w.source != nil && slices.ContainsFunc(w.partitionIDs(), func(p clustermap.PartitionID) bool {
 		return d.data[p].applied.Epoch.Generation() == 0 && !w.source.logs[p].hasLedTo(&d.data[p])

@@ -3,9 +3,6 @@ package sim
 import (
 	"os"
 	"testing"
-	"time"
-
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 func TestSeedsAsAStandby(t *testing.T) {
@@ -55,27 +52,4 @@ var standbyBreakages = []breakage{
 	{"S5 a promoted log is not cut back", "S5 a log that runs past the instant may lead"},
 	{"S5 a log that runs past the instant may lead"},
 	{"S5 a replica that lacks the instant may lead"},
-}
-
-// Both clusters have written in epoch 1, so the old data's position is in the pulled log too.
-func TestOpenBugAStandbyTakesItsOwnOldDataForTheSources(t *testing.T) {
-	expectOpenBug(t, "standby-mixes-a-folder", lostWrite, fourMachines, func(s script) {
-		s.awaitNewestLevel()
-		s.plan.trimming = 0
-		s.until("a has data on its disk", func() bool { s.write(1); return s.a.folder.data[0].applied.Seq > 0 })
-		own := s.a.folder.clone().data
-		s.source = s.startSource()
-		s.histories[0].rewrite(1<<32 - 1)
-		promotes := false
-		s.repeat(&process{turn: func(event func()) { event() }}, 50*time.Millisecond, func() { s.giveNextOrder(promotes) })
-		s.awaitInstant()
-		s.until("a has passed its old data", func() bool { return s.applied(s.a) > own[0].applied.Seq })
-		mixed := s.a.folder.clone()
-		mixed.data = own
-		s.swapDisk(s.a, mixed)
-		s.restart(s.a)
-		s.awaitInstant()
-		promotes = true
-		s.until("the promotion ends", func() bool { return s.maps.latest.Standby.Role == clustermap.Serves })
-	})
 }
