@@ -130,10 +130,20 @@ func (t *Table) segmentOf(hash uint32) *segment { return t.directory[t.directory
 // Prefetch readies a call that concerns a hash. It waits for the directory and the segment,
 // so a loop that does nothing else lets those waits overlap too.
 func (t *Table) Prefetch(hash uint32) {
-	const usualProbes = 8
+	const usualProbes = 9 // two lines
 	g := t.segmentOf(hash)
 	slots := g.slots[g.home(hash):]
 	prefetch.SharedSlice(slots[:min(usualProbes, len(slots))])
+}
+
+// PrefetchAll is Prefetch for a table whose segments are too many for the processor's cache. It fetches those first.
+func (t *Table) PrefetchAll(hashes []uint32) {
+	for _, hash := range hashes {
+		prefetch.SharedValue(t.segmentOf(hash))
+	}
+	for _, hash := range hashes {
+		t.Prefetch(hash)
+	}
 }
 
 // Matches returns the entries with a hash. They are valid until the next change, and their

@@ -25,7 +25,15 @@ const usualWait = 100 * time.Microsecond
 
 // Lock keeps new readers out, and waits for those that are in.
 func (l *RW) Lock() {
-	l.sequence.Add(1)
+	l.BeginLock()
+	l.EndLock()
+}
+
+// BeginLock is the first half of Lock, for a writer that has other work to do while the readers leave.
+func (l *RW) BeginLock() { l.sequence.Add(1) }
+
+// EndLock is the second half.
+func (l *RW) EndLock() {
 	for !Until(usualWait, func() bool { return l.readers.Load() == 0 }) {
 		runtime.Gosched() // a reader has been preempted, and may need this processor
 	}

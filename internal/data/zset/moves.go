@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -17,8 +18,7 @@ const (
 	// queueMoves take some milliseconds to make, which the owner may have to wait for.
 	queueMoves = 1024
 	// preparedMoves need about as much memory as a processor's own cache holds.
-	preparedMoves = 4 * prefetchBatch
-	knownScores   = 1024
+	preparedMoves = 2 * prefetchBatch
 )
 
 // A moveCount is how many moves a queue has had. It also names the latest of them.
@@ -37,6 +37,31 @@ func (m *move) isOf(hash uint32, name []byte) bool {
 	return m.hash == hash && m.name != nil && bytes.Equal(m.name, name)
 }
 
+// knownScores caches the present scores of members with a ref, so that the owner need enter the set only once for a batch of changes.
+// Each hash has two places, the newer first. With one, a few members of each batch would push out others.
+type knownScores [1024][2]move
+
+func (k *knownScores) placesOf(hash uint32) *[2]move { return &k[hash%uint32(len(k))] }
+
+func (k *knownScores) find(hash uint32, name []byte) *move {
+	places := k.placesOf(hash)
+	for i := range places {
+		if places[i].isOf(hash, name) {
+			return &places[i]
+		}
+	}
+	return nil
+}
+
+// put replaces the member's score, or else the older of two others.
+func (k *knownScores) put(m *move) {
+	places := k.placesOf(m.hash)
+	if places[0].ref != m.ref {
+		places[1] = places[0]
+	}
+	places[0] = *m
+}
+
 // A moveQueue lets a set's owner change scores and add members while another goroutine, the mover, changes the set.
 // A member's score is that of its latest move, or else that in its leaf. Nothing is removed meanwhile, so names stay where they are.
 type moveQueue struct {
@@ -51,8 +76,7 @@ type moveQueue struct {
 	latest, earlier [queueMoves]moveCount
 	// newNames is the memory of the names of the moves that have no ref.
 	newNames [queueMoves][]byte
-	// known caches the present scores of members with a ref, so that the owner need enter the set only once for a batch of changes.
-	known         [knownScores]move
+	known         knownScores
 	length, bytes int
 	_             cpu.CacheLinePad
 
@@ -87,7 +111,7 @@ func (q *moveQueue) update(member []byte, c change) (old float64, existed bool) 
 	q.queued++
 	slot, chain := q.queued%queueMoves, &q.latest[next.hash%queueMoves]
 	if next.ref != 0 {
-		q.known[next.hash%knownScores] = next
+		q.known.put(&next)
 	} else {
 		next.name = q.keepName(slot, member)
 	}
@@ -121,15 +145,12 @@ func (q *moveQueue) find(hash uint32, name []byte) *move {
 		return m
 	}
 	q.learn([]move{{name: name, hash: hash}})
-	if known := &q.known[hash%knownScores]; known.isOf(hash, name) {
-		return known
-	}
-	return nil
+	return q.known.find(hash, name)
 }
 
 // recall is find without entering the set. If it returns nil, all the member's moves have been made.
 func (q *moveQueue) recall(hash uint32, name []byte) *move {
-	if known := &q.known[hash%knownScores]; known.isOf(hash, name) {
+	if known := q.known.find(hash, name); known != nil {
 		return known
 	}
 	for n, made := q.latest[hash%queueMoves], q.made.Load(); n > made; n = q.earlier[n%queueMoves] {
@@ -142,22 +163,24 @@ func (q *moveQueue) recall(hash uint32, name []byte) *move {
 
 // prefetch readies the update of a batch of members.
 func (q *moveQueue) prefetch(batch []Increment) {
-	unknown := make([]move, 0, prefetchBatch)
-	for i := range batch {
-		name := batch[i].Member
-		if hash := HashName(name); q.recall(hash, name) == nil {
-			unknown = append(unknown, move{name: name, hash: hash})
-		}
+	members := make([]move, len(batch), prefetchBatch)
+	for i := range members {
+		m := &members[i]
+		m.name, m.hash = batch[i].Member, HashName(batch[i].Member)
+		prefetch.Value(q.known.placesOf(m.hash))
+		prefetch.Value(&q.moves[(q.queued+1+moveCount(i))%queueMoves]) // which the mover has read
 	}
-	q.learn(unknown)
+	q.learn(slices.DeleteFunc(members, func(m move) bool { return q.recall(m.hash, m.name) != nil }))
 }
 
 // learn makes known those of a batch of members that are in the set. None may have a move in the queue.
 func (q *moveQueue) learn(members []move) {
 	var refs [prefetchBatch]ref
-	q.findRefs(members, &refs)
-	q.leaves.Lock()
+	q.table.Lock()
+	q.leaves.BeginLock()
 	defer q.leaves.Unlock()
+	q.findRefs(members, &refs)
+	q.leaves.EndLock()
 	q.mustBeSound()
 	t := &q.set.tree
 	var places [prefetchBatch]place
@@ -175,15 +198,14 @@ func (q *moveQueue) learn(members []move) {
 	}
 	for i, r := range refs[:len(members)] {
 		if hash := members[i].hash; r != 0 {
-			q.known[hash%knownScores] = move{t.names.name(r), hash, r, places[i].score()}
+			q.known.put(&move{t.names.name(r), hash, r, places[i].score()})
 		}
 	}
 	q.bytes = q.set.bytes()
 }
 
-// findRefs sets the ref of each of a batch of members that is in the set.
+// findRefs sets the ref of each of a batch of members that is in the set, and then unlocks the table.
 func (q *moveQueue) findRefs(members []move, refs *[prefetchBatch]ref) {
-	q.table.Lock()
 	defer q.table.Unlock()
 	q.mustBeSound()
 	x := q.set

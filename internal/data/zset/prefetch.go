@@ -8,7 +8,7 @@ import (
 )
 
 // prefetchBatch is about as many cache misses as a core can have outstanding.
-const prefetchBatch = 32
+const prefetchBatch = 64
 
 // An Increment is an amount that is about to be added to a member's score. For a member that
 // will only be read it is 0.
@@ -82,9 +82,7 @@ func (t *tree) prefetchLeaves(refs []ref) (leaves [prefetchBatch]*leaf) {
 
 // prefetchRecords sets the ref that the member with each hash probably has, unless it is surely absent.
 func (x *indexed) prefetchRecords(hashes []uint32, refs *[prefetchBatch]ref) {
-	for _, hash := range hashes {
-		x.table.Prefetch(hash)
-	}
+	x.table.PrefetchAll(hashes)
 	for i, hash := range hashes {
 		if matches := x.table.Matches(hash); len(matches) > 0 {
 			refs[i] = ref(matches[0].Value())
