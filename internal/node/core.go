@@ -136,12 +136,12 @@ func (n *Node) admit(requests []*call.Request) {
 	previewed, early, now := 0, false, time.Since(n.started)
 	for i, request := range requests {
 		if i == previewed {
+			previewed += n.host.PreviewRequests(requests[i:])
 			if i > 0 && !early && serve.WorthEarlyRounds(requests[i:]) { // the first few have shown which peers to ask
 				early = true
 				n.host.BeginEarlyRounds()
 				n.output.flushLinks()
 			}
-			previewed += n.host.PreviewRequests(requests[i:])
 		}
 		n.noteKey(request)
 		request.AdmittedAt = now

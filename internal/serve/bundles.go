@@ -3,7 +3,6 @@ package serve
 import (
 	"time"
 
-	"lanternfall.example/tallow/internal/base/prefetch"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
@@ -30,15 +29,20 @@ func (r *partition) hasOpened(e *call.Entry) bool {
 func (r *partition) openCalls(entries []call.Entry) {
 	h := r.host
 	r.dropCalls()
+	count := 0
+	for bytes := 0; count < min(len(entries), openedCalls) && bytes < openedBytes; count++ {
+		bytes += len(entries[count].Payload)
+		prefetchPayload(entries[count].Payload)
+	}
 	writes := r.inflight.writes.Items()
-	for i, bytes := 0, 0; i < min(len(entries), openedCalls) && bytes < openedBytes; i++ {
+	for i := range count {
 		e := &entries[i]
 		c := h.calls.Open(e.Payload)
-		c.Committed, bytes = true, bytes+len(e.Payload)
+		c.Committed = true
 		r.opened.Push(openCall{e.Position, c})
 		h.upcoming = append(h.upcoming, call.Previewed{Partition: r.id, Call: c})
 		if i < len(writes) {
-			prefetch.Value(writes[i].Request)
+			writes[i].Prefetch()
 		}
 	}
 }

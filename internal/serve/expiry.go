@@ -30,7 +30,7 @@ func (in *inflight) endExpired(inOutage bool) {
 	}
 	logMoves := !inOutage && in.appliedAt != 0 && r.host.now-in.appliedAt < stillQueue
 	isExpired := func(p pending) bool { return p.HasExpired() && (!logMoves || !p.Logged) }
-	if !slices.ContainsFunc(in.writes.Items(), isExpired) && !slices.ContainsFunc(in.reads.Items(), isExpired) {
+	if (logMoves || !slices.ContainsFunc(in.writes.Items(), isExpired)) && !slices.ContainsFunc(in.reads.Items(), isExpired) {
 		return
 	}
 	isAwaited := func(p pending) bool {

@@ -195,14 +195,17 @@ func (a *admission) popHeld(f *flow) pending {
 	return f.requests.Pop()
 }
 
-// maxSpareFlows is about the number of connections that a crowded partition has.
-const maxSpareFlows = 4096
+// maxSpareFlows is about the number of connections that a crowded partition has, and maxSpareRoom the requests
+// that they have room for. A few dozen edges fill as much, and growing their queues in each peak would cost the core 2%.
+const maxSpareFlows, maxSpareRoom = 4096, 1 << 16
 
 func (h *Host) newFlow() *flow {
 	if h.spareFlows.Len() == 0 {
 		return new(flow)
 	}
-	return h.spareFlows.Pop()
+	f := h.spareFlows.Pop()
+	h.spareRoom -= f.requests.Cap()
+	return f
 }
 
 func (a *admission) dropFlow(f *flow) {
@@ -210,8 +213,9 @@ func (a *admission) dropFlow(f *flow) {
 	if len(a.held.flows) == 0 {
 		a.held.flows = nil
 	}
-	if spare := &a.replica.host.spareFlows; spare.Len() < maxSpareFlows && f.requests.Cap() <= fifo.IdleCapacity/4 {
-		spare.Push(f)
+	if h := a.replica.host; h.spareFlows.Len() < maxSpareFlows && h.spareRoom+f.requests.Cap() <= maxSpareRoom {
+		h.spareFlows.Push(f)
+		h.spareRoom += f.requests.Cap()
 	}
 }
 
@@ -270,6 +274,7 @@ func (a *admission) giveTurn(list *fifo.Queue[*flow]) (more bool) {
 	h, f, why := r.host, *list.Front(), none
 	began, logged, started := r.share.used(), r.inflight.writes.Len(), false
 	for f.requests.Len() > 0 && why == none && r.share.used()-began+time.Duration(r.inflight.writes.Len()-logged)*r.window.entryCost < h.tuning.Slice {
+		f.prefetchBehind()
 		p := *f.requests.Front()
 		waited := h.waited(&p)
 		p.arrived = max(p.arrived, f.movedAt) // its client has been hearing of earlier requests until then

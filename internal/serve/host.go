@@ -52,6 +52,7 @@ type Host struct {
 	// These spare allocations.
 	unsentTraces []*stages.Trace
 	spareFlows   fifo.Queue[*flow]
+	spareRoom    int
 	calls        call.Pool
 	upcoming     []call.Previewed            // gathers what the Machine is shown next
 	bundle       [openedCalls]call.Committed // working memory of applyBundle

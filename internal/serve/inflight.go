@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/base/fifo"
-	"lanternfall.example/tallow/internal/base/prefetch"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/twophase"
@@ -62,7 +61,7 @@ func (in *inflight) settleEarlier(e *call.Entry) {
 func (in *inflight) finishRead() {
 	const ahead = 6
 	if reads := in.reads.Items(); len(reads) > ahead {
-		prefetch.Value(reads[ahead].Request)
+		reads[ahead].Prefetch()
 	}
 	in.replica.host.finish(in.reads.Pop().Request, call.Done)
 }

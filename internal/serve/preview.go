@@ -43,7 +43,7 @@ func (a *admission) previewHeld(list *fifo.Queue[*flow]) (covered int) {
 // previewRequests fetches some requests, and shows the Machine those that will start.
 func (h *Host) previewRequests(requests []*call.Request, starts func(*partition, *call.Request) bool) {
 	for _, request := range requests {
-		prefetch.Value(request) // another processor may have made it
+		request.Prefetch() // another processor may have made it
 	}
 	h.prefetchForRequests(requests)
 	for _, request := range requests {
@@ -63,11 +63,27 @@ func (h *Host) previewRequests(requests []*call.Request, starts func(*partition,
 }
 
 func prefetchParts(request *call.Request) {
-	const usualPayload = 128
-	prefetch.Slice(request.Payload[:min(len(request.Payload), usualPayload)])
-	request.PrefetchRoom()
+	prefetchPayload(request.Payload)
+	if !request.Write { // a write's reply is made after its commit
+		request.PrefetchRoom()
+	}
 	if request.Refusals != nil {
-		prefetch.Value(request.Refusals)
+		prefetch.SharedValue(request.Refusals)
+	}
+}
+
+// prefetchPayload leaves the memory to others too, since the next payload lies beside it.
+func prefetchPayload(payload []byte) {
+	const usualPayload = 128
+	prefetch.SharedSlice(payload[:min(len(payload), usualPayload)])
+}
+
+// prefetchBehind fetches the later requests of a long flow, which previewHeld has not reached.
+func (f *flow) prefetchBehind() {
+	const ahead = previewCalls / 4
+	if held := f.requests.Items(); len(held) > 2*ahead {
+		held[2*ahead].Prefetch()
+		prefetchPayload(held[ahead].Payload)
 	}
 }
 

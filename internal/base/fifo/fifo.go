@@ -1,7 +1,11 @@
 // Package fifo has a queue for code that keeps thousands of them, most of which are idle.
 package fifo
 
-import "lanternfall.example/tallow/internal/base/prefetch"
+import (
+	"slices"
+
+	"lanternfall.example/tallow/internal/base/prefetch"
+)
 
 // Queue is a first-in, first-out queue whose items stay contiguous.
 type Queue[T any] struct {
@@ -24,23 +28,41 @@ func (q *Queue[T]) Items() []T { return q.buf[q.head:] }
 
 func (q *Queue[T]) Front() *T { return &q.buf[q.head] }
 
-func (q *Queue[T]) Push(item T) {
-	if len(q.buf) == cap(q.buf) && q.head > len(q.buf)/2 {
-		n := copy(q.buf, q.Items())
-		clear(q.buf[n:])
-		q.buf, q.head, q.filled = q.buf[:n], 0, true
+func (q *Queue[T]) Push(item T) { *q.Extend() = item }
+
+// Extend pushes a zero item, and returns it. Filling a large one there spares a copy, which would wait for all the stores before it.
+func (q *Queue[T]) Extend() *T {
+	if len(q.buf) == cap(q.buf) {
+		q.makeRoom()
 	}
-	q.buf = append(q.buf, item)
+	q.buf = q.buf[:len(q.buf)+1]
+	return &q.buf[len(q.buf)-1]
+}
+
+// makeRoom leaves the room beyond the items zero, as everything here does.
+func (q *Queue[T]) makeRoom() {
+	if q.head <= len(q.buf)/2 {
+		q.buf = slices.Grow(q.buf, 1)
+		return
+	}
+	n := copy(q.buf, q.Items())
+	clear(q.buf[n:])
+	q.buf, q.head, q.filled = q.buf[:n], 0, true
 }
 
 func (q *Queue[T]) Pop() T {
-	var zero T
 	item := q.buf[q.head]
+	q.Drop()
+	return item
+}
+
+// Drop is Pop for a caller that has no use for a copy.
+func (q *Queue[T]) Drop() {
+	var zero T
 	q.buf[q.head] = zero
 	if q.head++; q.head == len(q.buf) {
 		q.Truncate(0)
 	}
-	return item
 }
 
 // Truncate keeps the first n items.
@@ -71,7 +93,7 @@ func (q *Queue[T]) Shrink() {
 func (q *Queue[T]) Prefetch() { prefetch.Slice(q.buf[q.head:min(q.head+2, cap(q.buf))]) }
 
 // Of returns a queue that takes over items.
-func Of[T any](items []T) Queue[T] { return Queue[T]{buf: items} }
+func Of[T any](items []T) Queue[T] { return Queue[T]{buf: slices.Clip(items)} }
 
 // Cap returns how many items the queue's buffer has room for.
 func (q *Queue[T]) Cap() int { return cap(q.buf) }

@@ -10,6 +10,10 @@ import "unsafe"
 // Value fetches all of a value.
 func Value[T any](value *T) { lines(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
+// Start fetches the first bytes of a value. Taking the address of its first field would not do,
+// since Go checks for nil with a load, which waits.
+func Start[T any](value *T, bytes uintptr) { lines(unsafe.Pointer(value), bytes) }
+
 // Slice fetches all of a slice's elements.
 func Slice[T any](elements []T) {
 	if len(elements) > 0 {
@@ -22,8 +26,7 @@ func Slice[T any](elements []T) {
 // SharedValue fetches all of a value.
 func SharedValue[T any](value *T) { sharedLines(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
-// SharedStart fetches the first bytes of a value. Taking the address of its first field would not do,
-// since Go checks for nil with a load, which waits.
+// SharedStart fetches the first bytes of a value.
 func SharedStart[T any](value *T, bytes uintptr) { sharedLines(unsafe.Pointer(value), bytes) }
 
 // SharedSlice fetches all of a slice's elements.

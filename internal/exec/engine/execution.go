@@ -92,6 +92,7 @@ type callBuffers struct {
 	requests [3]idtable.Request
 	members  [][]byte
 	runs     []values.Run
+	lastKey  slottedKey
 }
 
 // executions are an engine's coroutines.

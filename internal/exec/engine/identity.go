@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/zeebo/xxh3"
@@ -29,7 +30,7 @@ func (b *callBuffers) requestsOf(c *call.Call, level clustermap.Level) []idtable
 		return requests
 	}
 	key, _ := c.FirstKey()
-	first.Set(&c.ID, digestOf(c), uint16(clustermap.SlotOf(key)))
+	first.Set(&c.ID, digestOf(c), uint16(b.lastKey.slotOf(key)))
 	identity, _ := c.Derived.(*twophase.Identity)
 	if identity == nil {
 		identity = new(b.identityOf(c))
@@ -39,6 +40,23 @@ func (b *callBuffers) requestsOf(c *call.Call, level clustermap.Level) []idtable
 		return requests[:1]
 	}
 	return requests
+}
+
+// A slottedKey remembers the slot of the latest short key, which on a hot board is the next one too. The zero value is the empty key's.
+type slottedKey struct {
+	key    [48]byte
+	length int
+	slot   clustermap.Slot
+}
+
+func (k *slottedKey) slotOf(key []byte) clustermap.Slot {
+	if len(key) > len(k.key) {
+		return clustermap.SlotOf(key)
+	}
+	if !bytes.Equal(key, k.key[:k.length]) {
+		k.length, k.slot = copy(k.key[:], key), clustermap.SlotOf(key)
+	}
+	return k.slot
 }
 
 // identityOf is twophase.Identify for a call of one slot, as far as the ID table needs it.

@@ -16,7 +16,7 @@ func (e *Engine) Preview(calls []call.Previewed) {
 	defer survivePanic(calls[0].Partition, func() {})
 	const fetchedBytes = 512
 	for _, next := range calls {
-		prefetch.Slice(next.Payload[:min(len(next.Payload), fetchedBytes)])
+		prefetch.SharedSlice(next.Payload[:min(len(next.Payload), fetchedBytes)])
 	}
 	e.accesses = e.accesses[:0]
 	hasFetchedLocks := false

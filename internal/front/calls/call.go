@@ -24,10 +24,10 @@ const (
 // A Call is one command on its way from request to reply, or one part of a command that
 // spans partitions. Only its connection's worker may use it, except between Start and Finish.
 type Call struct {
-	pipeline.Command // its Reply holds the answer, even if no backend sees the call
 	// worker is its line's. Here it spares the core a cache miss.
-	worker *Worker
-	line   *Line
+	worker           *Worker
+	pipeline.Command // its Reply holds the answer, even if no backend sees the call
+	line             *Line
 
 	// Then, if set, takes the call's next answer in place of the client. It must answer or release the call.
 	Then func(*Call)

@@ -137,7 +137,7 @@ func takeBack(finished []*call.Request) {
 	const fetchedTogether = 8
 	for some := range slices.Chunk(finished, fetchedTogether) {
 		for _, request := range some {
-			prefetch.Value(request)
+			request.Prefetch()
 		}
 		for _, request := range some {
 			prefetch.Value(callOf(request))

@@ -3,6 +3,7 @@ package call
 import (
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"lanternfall.example/tallow/internal/base/budget"
 	"lanternfall.example/tallow/internal/base/prefetch"
@@ -35,20 +36,20 @@ type Request struct {
 	IsProbe bool
 	// AsksIndex says that the request has no call. It ends when the backup has reached a read index, and then has that in Index.
 	AsksIndex bool
+	// Stage is that of a plain connection's write. A request is refused behind one of a stage that it Awaits, if a limit has kept that out of the log.
+	Stage, Awaits command.Stage
+	Outcome       Outcome
+	// Logged says that Payload went into the log, which a read's may too.
+	Logged   bool
+	inBudget bool // the charge is on the Allowance's Budget too
 	// Conn identifies the connection.
 	Conn uint64
 	Turn
-	// Stage is that of a plain connection's write. A request is refused behind one of a stage that it Awaits, if a limit has kept that out of the log.
-	Stage, Awaits command.Stage
-	Payload       []byte
+	Payload []byte
 	// Call is the core's decoding of Payload. It is nil outside the core.
 	Call *Call
 	// PopName, if set, names the request as a provisional pop, which needs a verdict. The core clears it if it makes the request final.
 	PopName []byte
-	// TrialName is set in its place for a script. The core makes it the PopName if the script pops, or is likely to.
-	TrialName []byte
-	// PopOwner is set along with either, and stays.
-	PopOwner *PopOwner
 	// Wait is nil unless the request may be parked.
 	Wait *Wait
 	// Owner is for the submitter's use.
@@ -56,43 +57,51 @@ type Request struct {
 	// Abandoned may be set by the submitter at any time, once the client has stopped waiting.
 	// The core then refuses the request rather than start it.
 	Abandoned atomic.Bool
+	expired   atomic.Bool
 	// Lease is set for a write that may be a plain one. That starts after StartBy only under the lease.
 	Lease   *Lease
 	StartBy time.Duration
-	// Urgent may be set like Abandoned, once long replies can't be sent until this one has been.
-	Urgent atomic.Bool
-	// Impatient may be set likewise, if its client would repeat other writes by sending it again.
-	Impatient atomic.Bool
-	expired   atomic.Bool
-	assurance atomic.Uint32
 	// Waited is how long the request lay in its connection's buffer before it was submitted.
 	Waited time.Duration
 	// AdmittedAt is when the core took it, counted from the node's start.
 	AdmittedAt time.Duration
+	// Ran is how long the call has had its partition to itself, pauses included.
+	Ran time.Duration
 	// Trace is nil unless the request is sampled.
 	Trace *stages.Trace
 	// Lookup is set once the primary has begun to ask about subscribers for a block or a script.
 	Lookup *SubscriberLookup
-	// Trailing is how many more for its partition were waiting in its connection then.
-	Trailing int
 	// Allowance is shared by the connection's requests. It may be nil.
-	Allowance *Allowance
-	waitsFor  uint64 // the Allowance's wake-up for which it has signed up
-	charge    charge
-	inBudget  bool // the charge is on the Allowance's Budget too
-
-	Outcome Outcome
-	// Logged says that Payload went into the log, which a read's may too.
-	Logged bool
-	// Ran is how long the call has had its partition to itself, pauses included.
-	Ran time.Duration
+	Allowance   *Allowance
+	charge      charge
+	assurance   atomic.Uint32
+	Speculation Speculation
 	// Reply is set when Outcome is Done. Its Body is appended to, so a reused
 	// Request can bring an empty buffer.
-	Reply       Reply
-	Speculation Speculation
-	Index       ReadIndex
+	Reply Reply
+
+	// The core leaves the rest alone for most requests. See Prefetch.
+
+	// TrialName is set in place of PopName for a script. The core makes it the PopName if the script pops, or is likely to.
+	TrialName []byte
+	// PopOwner is set along with either, and stays.
+	PopOwner *PopOwner
+	// Urgent may be set like Abandoned, once long replies can't be sent until this one has been.
+	Urgent atomic.Bool
+	// Impatient may be set likewise, if its client would repeat other writes by sending it again.
+	Impatient atomic.Bool
+	// Trailing is how many more for its partition were waiting in its connection when it was submitted.
+	Trailing int
+	waitsFor uint64 // the Allowance's wake-up for which it has signed up
+	Index    ReadIndex
 	// MovedTo is set when Outcome is Moved.
 	MovedTo clustermap.NodeID
+}
+
+// Prefetch readies the processor for the fields that every request uses. Those pass from one processor's cache
+// to another's and back, a line at a time, so they lie together at the start.
+func (request *Request) Prefetch() {
+	prefetch.Start(request, unsafe.Offsetof(request.Reply)+unsafe.Offsetof(request.Reply.Lateness))
 }
 
 // Offer follows a provisional pop's tag on a gateway's link, ahead of its reply. The gateway answers with TALLOW ACCEPT and the tag.
@@ -164,23 +173,20 @@ type Reply struct {
 	More Stream
 	// Tail, if set, continues the one string in Body. Its pieces never change, and other replies may have them too.
 	Tail [][]byte
-	// Whole asks for a reply without More.
-	Whole bool
 	// Held is the memory that More holds at first, or the length of Tail.
 	Held int
 	// After, if set, says that the call has left work to the background. The reply is right already,
 	// but is held until After calls done on the core, so that a client can't outrun that work.
 	After func(done func())
-
+	// Messages are those that a block or a script has published. They are sent if this reply is.
+	Messages []command.Message
 	// budget is set for a write whose reply has been given memory, and reserved is that memory.
 	budget   *budget.Budget
 	reserved int64
-	// Messages are those that a block or a script has published. They are sent if this reply is.
-	Messages []command.Message
-	// Inquiry is set in place of a reply, for a call that must be started again with the answers.
-	Inquiry *Inquiry
-	// Lateness is given to a blocking read, unless it has only just begun.
-	Lateness Lateness
+	// passed says that it has gone on without memory, as one at a time may.
+	passed bool
+	// Whole asks for a reply without More.
+	Whole bool
 	// WaitsAgain says that a blocking pop has found nothing, and that this is not its reply yet.
 	WaitsAgain bool
 	// PutOff says that a fenced call has done nothing. It must wait for the answers to its Inquiry, or for the verdicts on the pops before it.
@@ -189,12 +195,17 @@ type Reply struct {
 	Conduct Conduct
 	// MetLimit says that this is a script's refusal, which its connection's later requests must not pass.
 	MetLimit bool
+	// Inquiry is set in place of a reply, for a call that must be started again with the answers.
+	Inquiry *Inquiry
+
+	// Most replies have no use for the rest. See Request.Prefetch.
+
+	// Lateness is given to a blocking read, unless it has only just begun.
+	Lateness Lateness
 	// Sequel is set for a blocking read that has found nothing. It is the payload that finds what is added from then on.
 	Sequel []byte
 	// Span is set for a block that only reads.
 	Span twophase.Span
-	// passed says that it has gone on without memory, as one at a time may.
-	passed bool
 }
 
 // Conduct is what a run of a script shows of whether its next will pop.

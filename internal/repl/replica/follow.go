@@ -70,7 +70,7 @@ func (r *Replica) accept(m *message) bool {
 			}
 			r.cutLog(e.Seq - 1)
 		}
-		r.appendEntry(e)
+		r.appendEntry(e.Position, e.Time, e.Seed, e.Payload)
 	}
 	f := &r.follow
 	f.matched = max(f.matched, m.prev.Seq+clustermap.Seq(len(m.entries)))

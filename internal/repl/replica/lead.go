@@ -6,7 +6,6 @@ import (
 	"lanternfall.example/tallow/internal/base/broken"
 	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/proto/clustermap"
-	"lanternfall.example/tallow/internal/proto/replog"
 )
 
 // leader is the state of a candidate or primary, for one epoch.
@@ -127,14 +126,11 @@ func (h *Host) Propose(id clustermap.PartitionID, payload []byte) {
 // Propose stamps payload and appends it to a leader's log.
 func (r *Replica) Propose(payload []byte) clustermap.Position {
 	h := r.host
-	e := replog.Entry{
-		Position: clustermap.Position{Epoch: r.config.Epoch, Seq: r.End().Seq + 1},
-		Time:     h.Now(), Seed: h.random.Uint32(), Payload: payload,
-	}
-	r.appendEntry(&e)
+	at := clustermap.Position{Epoch: r.config.Epoch, Seq: r.End().Seq + 1}
+	r.appendEntry(at, h.Now(), h.random.Uint32(), payload)
 	r.Touch()
 	r.Watch()
-	return e.Position
+	return at
 }
 
 // AdvanceCommit begins a replica's step. It commits what the primary and a quorum of counted backups hold.

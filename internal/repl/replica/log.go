@@ -85,12 +85,13 @@ func (r *Replica) readBytes(seq clustermap.Seq) int {
 }
 
 // appendEntry adds the entry after the end. Replicate logs it.
-func (r *Replica) appendEntry(e *replog.Entry) {
-	if e.Seq != r.End().Seq+1 {
+func (r *Replica) appendEntry(at clustermap.Position, time int64, seed uint32, payload []byte) {
+	if at.Seq != r.End().Seq+1 {
 		panic("replica: an entry does not follow the end of its log")
 	}
-	r.history.Extend(e.Position)
-	r.tail.Push(*e)
+	r.history.Extend(at)
+	e := r.tail.Extend()
+	e.Position, e.Time, e.Seed, e.Payload = at, time, seed, payload
 	r.countTail(e.Size())
 }
 
@@ -160,7 +161,8 @@ func (r *Replica) trimTail() {
 			r.noteSpilled(e)
 		}
 		r.countTail(-e.Size())
-		r.keepRecent(r.tail.Pop())
+		r.keepRecent(*e)
+		r.tail.Drop()
 	}
 	r.trimRecent()
 }

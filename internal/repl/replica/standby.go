@@ -74,7 +74,8 @@ func (h *Host) TakePulled(after clustermap.LogPosition, entries []replog.Entry, 
 		return
 	}
 	for i := 0; i < len(entries) && r.isOfKnownGeneration(entries[i].Position); i++ {
-		r.appendEntry(&entries[i])
+		e := &entries[i]
+		r.appendEntry(e.Position, e.Time, e.Seed, e.Payload)
 	}
 	r.pull.matched = r.End().Seq
 	r.writeLog()
