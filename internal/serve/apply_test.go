@@ -14,6 +14,7 @@ import (
 type idleMachine struct{ Machine }
 
 func (idleMachine) Prepare(clustermap.PartitionID, *call.Call, func()) bool { return true }
+func (idleMachine) LookAhead(clustermap.PartitionID, []call.Entry)          {}
 func (idleMachine) Preview([]call.Previewed)                                {}
 func (idleMachine) ApplyBundle(clustermap.PartitionID, []call.Committed, *call.Slice) (int, error) {
 	return 0, nil

@@ -91,6 +91,7 @@ func (r *partition) step() {
 	r.admission.reviewRerun()
 	r.WatchSyncs(r.traced.Len() > 0)
 	r.Replicate()
+	r.lookAhead()
 }
 
 // Changed has the held requests tried again.

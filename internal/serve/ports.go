@@ -53,6 +53,8 @@ type Machine interface {
 	// Preview shows calls that are about to run, so that their memory can be fetched
 	// together. It may decode them, and changes nothing else.
 	Preview(calls []call.Previewed)
+	// LookAhead shows the many entries that p has yet to apply, committed or not, and changes nothing. It may keep their payloads.
+	LookAhead(p clustermap.PartitionID, entries []call.Entry)
 	// Apply runs p's next committed entry, whose call is c, for one slice. It may be a read.
 	// reply is nil if nobody waits for it. An error means that this copy of p can no
 	// longer be trusted. It returns call.OverGrant, and sets the call's DiskNeed, for a write that

@@ -108,6 +108,13 @@ func (r *partition) addUpcoming() {
 	}
 }
 
+// lookAhead lets the Machine get ready for a long log, as a hot key has in a peak.
+func (r *partition) lookAhead() {
+	if r.End().Seq-r.Applied() > 2*openedCalls && r.running == nil {
+		r.host.Machine.LookAhead(r.id, r.Unapplied())
+	}
+}
+
 // preview leaves a lone call alone, since its misses have nothing to overlap with.
 func (h *Host) preview() {
 	if len(h.upcoming) > 1 {

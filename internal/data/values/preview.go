@@ -101,6 +101,9 @@ func (s *Store) previewMembers(accesses []Access) {
 		}
 	}
 	if len(b.increments) > 1 {
+		if board.Writes {
+			board.partition.adoptFindings(set, len(accesses))
+		}
 		set.Prefetch(b.increments)
 	}
 	if len(b.walks) > 1 {

@@ -24,8 +24,9 @@ type sharing struct {
 }
 
 type sharedPartition struct {
-	// keys belong to the core.
+	// keys and lookahead belong to the core.
 	keys []*hotKey
+	lookahead
 	showcase
 }
 

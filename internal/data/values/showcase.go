@@ -73,7 +73,9 @@ type showcase struct {
 	latest                       atomic.Pointer[edition]
 	publishedNumber, shownNumber atomic.Uint64
 	helped                       atomic.Bool
-	_                            cpu.CacheLinePad
+	// lookups wait for the helper. See lookahead.go.
+	lookups chan *lookupBatch
+	_       cpu.CacheLinePad
 
 	// showing is held while an edition is taken and shown.
 	showing sync.Mutex
@@ -87,6 +89,7 @@ type showcase struct {
 func (s *showcase) init() {
 	s.draft, s.spare, s.shown = new(edition), new(edition), new(edition)
 	s.latest.Store(new(edition))
+	s.lookups = make(chan *lookupBatch, mostBatches)
 }
 
 // helpedBacklog is as many moves as are worth the waking of a thread.
@@ -103,15 +106,26 @@ func (s *showcase) publish() {
 	s.draft.number = number
 	s.draft = s.latest.Swap(s.draft).empty()
 	s.publishedNumber.Store(number)
-	if backlog >= helpedBacklog && !s.helped.Swap(true) {
+	if backlog >= helpedBacklog {
+		s.startHelper()
+	}
+}
+
+func (s *showcase) startHelper() {
+	if !s.helped.Swap(true) {
 		go s.help()
 	}
 }
 
 func (s *showcase) help() {
 	defer s.helped.Store(false)
-	for s.isBehind() {
-		s.showInTurn()
+	for s.isBehind() || len(s.lookups) > 0 {
+		if s.isBehind() {
+			s.showInTurn()
+		}
+		for range min(len(s.lookups), helpedBatches) {
+			s.lookUp(<-s.lookups)
+		}
 	}
 }
 

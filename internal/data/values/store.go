@@ -70,6 +70,7 @@ type Store struct {
 	lockBytes  lockBytes
 	streamIDs  stream.History
 	sharing    *sharing
+	foundAhead uint64
 	// unlistedHeaders is for any goroutine. It maps record keys to headers: see unlistedHeader.
 	unlistedHeaders sync.Map
 	// windowBytes is for any goroutine. It is the memory in which views sort records: see sortedView.

@@ -3,10 +3,10 @@ package zset
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
-	"unsafe"
 
 	"golang.org/x/sys/cpu"
 
@@ -19,6 +19,8 @@ const (
 	queueMoves = 1024
 	// preparedMoves need about as much memory as a processor's own cache holds.
 	preparedMoves = 2 * prefetchBatch
+	// chainedMoves are twice as many as a primary lets wait in its log, so that Findings are good until their turn.
+	chainedMoves = 8192
 )
 
 // A moveCount is how many moves a queue has had. It also names the latest of them.
@@ -26,7 +28,7 @@ type moveCount = uint64
 
 // A move is a member's new score, which its tree does not show yet.
 type move struct {
-	// name is in the arena, unless ref is 0. The member is then new, or an earlier move that adds it may not have been made.
+	// name never changes, unless ref is 0. The member is then new, or an earlier move that adds it may not have been made.
 	name  []byte
 	hash  uint32
 	ref   ref
@@ -36,6 +38,9 @@ type move struct {
 func (m *move) isOf(hash uint32, name []byte) bool {
 	return m.hash == hash && m.name != nil && bytes.Equal(m.name, name)
 }
+
+// A moveLink outlasts its move. back is the distance to the one before it in its chain, or too far to matter.
+type moveLink struct{ hash, back uint32 }
 
 // knownScores caches the present scores of members with a ref, so that the owner need enter the set only once for a batch of changes.
 // Each hash has two places, the newer first. With one, a few members of each batch would push out others.
@@ -71,9 +76,12 @@ type moveQueue struct {
 	_       cpu.CacheLinePad
 	moves   [queueMoves]move
 
-	// These belong to the owner. The moves are chained by the low bits of their hashes, from latest through earlier.
-	queued          moveCount
-	latest, earlier [queueMoves]moveCount
+	// These belong to the owner. The moves are chained by the low bits of their hashes, from latest through links.
+	queued moveCount
+	latest [chainedMoves]moveCount
+	links  [chainedMoves]moveLink
+	// round counts the calls of begin.
+	round uint64
 	// newNames is the memory of the names of the moves that have no ref.
 	newNames [queueMoves][]byte
 	known         knownScores
@@ -94,6 +102,7 @@ type moveQueue struct {
 // begin readies an empty queue for a set that may have changed in any way.
 func (q *moveQueue) begin(x *indexed) {
 	q.set, q.length, q.bytes = x, x.len(), x.bytes()
+	q.round++
 	clear(q.known[:])
 }
 
@@ -109,13 +118,15 @@ func (q *moveQueue) update(member []byte, c change) (old float64, existed bool) 
 		return old, existed
 	}
 	q.queued++
-	slot, chain := q.queued%queueMoves, &q.latest[next.hash%queueMoves]
+	slot, chain := q.queued%queueMoves, &q.latest[next.hash%chainedMoves]
 	if next.ref != 0 {
 		q.known.put(&next)
 	} else {
 		next.name = q.keepName(slot, member)
 	}
-	q.moves[slot], q.earlier[slot], *chain = next, *chain, q.queued
+	q.moves[slot] = next
+	q.links[q.queued%chainedMoves] = moveLink{next.hash, uint32(min(q.queued-*chain, chainedMoves))}
+	*chain = q.queued
 	q.length += oneIf(!existed)
 	return old, existed
 }
@@ -153,12 +164,23 @@ func (q *moveQueue) recall(hash uint32, name []byte) *move {
 	if known := q.known.find(hash, name); known != nil {
 		return known
 	}
-	for n, made := q.latest[hash%queueMoves], q.made.Load(); n > made; n = q.earlier[n%queueMoves] {
+	for n := range q.movesAfter(q.made.Load(), hash) {
 		if m := &q.moves[n%queueMoves]; m.isOf(hash, name) {
 			return m
 		}
 	}
 	return nil
+}
+
+// movesAfter yields the moves of the members with a hash, the latest first. Fewer than chainedMoves may have come after the given one.
+func (q *moveQueue) movesAfter(last moveCount, hash uint32) iter.Seq[moveCount] {
+	return func(yield func(moveCount) bool) {
+		for n := q.latest[hash%chainedMoves]; n > last; n -= moveCount(q.links[n%chainedMoves].back) {
+			if q.links[n%chainedMoves].hash == hash && !yield(n) {
+				return
+			}
+		}
+	}
 }
 
 // prefetch readies the update of a batch of members.
@@ -175,50 +197,30 @@ func (q *moveQueue) prefetch(batch []Increment) {
 
 // learn makes known those of a batch of members that are in the set. None may have a move in the queue.
 func (q *moveQueue) learn(members []move) {
-	var refs [prefetchBatch]ref
+	if len(members) == 0 {
+		return
+	}
 	q.table.Lock()
 	q.leaves.BeginLock()
 	defer q.leaves.Unlock()
-	q.findRefs(members, &refs)
+	q.findRefs(members)
 	q.leaves.EndLock()
 	q.mustBeSound()
-	t := &q.set.tree
-	var places [prefetchBatch]place
-	for i, r := range refs[:len(members)] {
-		if r != 0 {
-			places[i].leaf = t.leaf(t.names.leaf(r))
-			prefetch.SharedStart(places[i].leaf, unsafe.Offsetof(leaf{}.hints))
-		}
-	}
-	for i, r := range refs[:len(members)] {
-		if at := &places[i]; r != 0 {
-			at.index = at.leaf.indexOf(r)
-			prefetch.SharedValue(&at.leaf.scores[at.index])
-		}
-	}
-	for i, r := range refs[:len(members)] {
-		if hash := members[i].hash; r != 0 {
-			q.known.put(&move{t.names.name(r), hash, r, places[i].score()})
+	q.set.readScores(members)
+	for i := range members {
+		if m := &members[i]; m.ref != 0 {
+			m.name = q.set.names.name(m.ref)
+			q.known.put(m)
 		}
 	}
 	q.bytes = q.set.bytes()
 }
 
-// findRefs sets the ref of each of a batch of members that is in the set, and then unlocks the table.
-func (q *moveQueue) findRefs(members []move, refs *[prefetchBatch]ref) {
+// findRefs ends by unlocking the table.
+func (q *moveQueue) findRefs(members []move) {
 	defer q.table.Unlock()
 	q.mustBeSound()
-	x := q.set
-	var hashes [prefetchBatch]uint32
-	for i := range members {
-		hashes[i] = members[i].hash
-	}
-	x.prefetchRecords(hashes[:len(members)], refs)
-	for i, r := range refs[:len(members)] {
-		if m := &members[i]; r != 0 && !bytes.Equal(x.names.name(r), m.name) {
-			refs[i], _ = x.find(m.hash, m.name)
-		}
-	}
+	q.set.findRefs(members)
 }
 
 // prepareMoves fetches what the next moves will need, up to some count.

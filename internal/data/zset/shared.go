@@ -110,7 +110,7 @@ func (s *SortedSet) Seal() Instant {
 	}
 	instant := Instant{set: SortedSet{form: s.form, limits: s.limits}, queue: s.queue()}
 	if h.deferring {
-		instant.moves = h.queue.queued
+		instant.round, instant.moves = h.queue.round, h.queue.queued
 	}
 	return instant
 }
@@ -119,6 +119,7 @@ func (s *SortedSet) Seal() Instant {
 type Instant struct {
 	set   SortedSet
 	queue *moveQueue
+	round uint64
 	moves moveCount
 }
 

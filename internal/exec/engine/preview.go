@@ -6,6 +6,7 @@ import (
 	"lanternfall.example/tallow/internal/data/values"
 	"lanternfall.example/tallow/internal/exec/handler"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/command"
 )
 
@@ -45,6 +46,11 @@ func (e *Engine) Preview(calls []call.Previewed) {
 		}
 	}
 	e.store.Preview(e.accesses)
+}
+
+// LookAhead has another goroutine look up the members that a hot board's waiting entries will change. Those begin with the next to be applied.
+func (e *Engine) LookAhead(id clustermap.PartitionID, entries []call.Entry) {
+	e.store.Partition(id).LookAhead(entries)
 }
 
 // decodesQuickly decodes a client's call, unless it is long.

@@ -50,3 +50,22 @@ func (l *Likeness) SuitsMark(payload []byte) bool {
 
 // HasKey reports whether a key is that of the others.
 func (l *Likeness) HasKey(key []byte) bool { return bytes.Equal(key, l.key) }
+
+// ScoredMember returns the key and the last argument of a short payload that has one command which adds scores.
+// It is a guess for prefetching, and takes any bytes.
+func ScoredMember(payload []byte) (key, member []byte, ok bool) {
+	var in wire.Reader
+	flags, _, _, ok := decodeHeader(payload, &in)
+	if !ok || len(payload) > mostLikeBytes || flags&(flagBlock|flagStep) != 0 {
+		return nil, nil, false
+	}
+	var cmd Command
+	count := cmd.decodeStart(&in)
+	if in.Err() != nil || !cmd.Spec.Is(AddsScores) {
+		return nil, nil, false
+	}
+	for key = in.Bytes(); count > 1 && in.Err() == nil; count-- {
+		member = in.Bytes()
+	}
+	return key, member, in.Err() == nil
+}

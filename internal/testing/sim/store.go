@@ -102,6 +102,8 @@ func (s *store) LoadAhead(call.Upcoming) bool { return true }
 
 func (s *store) Preview([]call.Previewed) {}
 
+func (s *store) LookAhead(clustermap.PartitionID, []call.Entry) {}
+
 func (s *store) Apply(p clustermap.PartitionID, entry *call.Entry, c *call.Call, reply *call.Reply, slice *call.Slice) (call.Progress, error) {
 	if progress := s.proceed(p, c, slice); progress.Unfinished() {
 		return progress, nil
