@@ -207,6 +207,7 @@ func FuzzParseThenDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var call Call
 		_ = call.Decode(input) // any bytes may be refused, but none may panic
+		ScoredMember(input)
 		c, err := Parse(bytes.Fields(input))
 		if err != nil || c.Spec.Opcode == 0 {
 			return
