@@ -29,6 +29,7 @@ func (d *disk) commit(l *layer) error {
 	scores := bucketWriter{merge: func(key, operand []byte) error { return batch.Merge(key, operand, nil) }}
 	var steps background.Steps
 	for changes := l.surviving(); len(changes) > 0; steps.GiveWayEvery(batchedChanges) {
+		l.prefetchAhead(changes)
 		latest, count := changes[0], 1
 		for count < len(changes) && l.sameKey(changes[count], latest) {
 			count++

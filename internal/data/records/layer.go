@@ -199,6 +199,15 @@ func (l *layer) sortChanges(numbers []int32, offCore bool) {
 	}
 }
 
+// prefetchAhead is for each step of a walk through sorted changes, which lie all over the layer.
+func (l *layer) prefetchAhead(sorted []int32) {
+	const ahead = 8
+	if len(sorted) > 2*ahead {
+		prefetch.SharedValue(&l.changes[sorted[2*ahead]])
+		prefetch.SharedSlice(l.key(sorted[ahead]))
+	}
+}
+
 func (l *layer) sameKey(a, b int32) bool { return bytes.Equal(l.key(a), l.key(b)) }
 
 // search returns how many of the sorted changes come before key.

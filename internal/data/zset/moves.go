@@ -18,7 +18,7 @@ const (
 	// queueMoves take some milliseconds to make, which the owner may have to wait for.
 	queueMoves = 1024
 	// preparedMoves need about as much memory as a processor's own cache holds.
-	preparedMoves = 2 * prefetchBatch
+	preparedMoves = prefetchBatch
 	// chainedMoves are twice as many as a primary lets wait in its log, so that Findings are good until their turn.
 	chainedMoves = 8192
 )

@@ -72,9 +72,16 @@ func (t *tree) prefetchLeaves(refs []ref) (leaves [prefetchBatch]*leaf) {
 			prefetch.SharedValue(leaves[i])
 		}
 	}
-	for _, l := range leaves[:len(refs)] {
+	var parents [prefetchBatch]**branch
+	for i, l := range leaves[:len(refs)] {
 		if l != nil {
-			t.branch(l.parent).prefetchCounts()
+			parents[i] = t.branches.at(l.parent)
+			prefetch.SharedValue(parents[i])
+		}
+	}
+	for _, parent := range parents[:len(refs)] {
+		if parent != nil {
+			(*parent).prefetchCounts()
 		}
 	}
 	return leaves
@@ -112,8 +119,13 @@ func (t *tree) prefetchPaths(keys []destination) {
 		branches[i] = t.root
 	}
 	for range t.root.height - 1 {
-		for i, k := range keys {
-			branches[i] = t.branch(branches[i].children[branches[i].search(k.key, t.names)])
+		var children [prefetchBatch]**branch
+		for i := range keys {
+			children[i] = t.branches.at(branches[i].children[branches[i].search(keys[i].key, t.names)])
+			prefetch.SharedValue(children[i])
+		}
+		for i := range keys {
+			branches[i] = *children[i]
 			prefetch.SharedStart(branches[i], unsafe.Offsetof(branches[i].firsts))
 		}
 	}
