@@ -161,7 +161,21 @@ func (t *Table) Matches(hash uint32) []Entry {
 // Insert adds an entry that is not in the table.
 func (t *Table) Insert(e Entry) {
 	g := t.segmentOf(e.Hash())
+	t.insertAt(g, g.seek(e.Hash()), e)
+}
+
+// InsertIfAlone adds an entry unless another has its hash, and reports whether it has.
+func (t *Table) InsertIfAlone(e Entry) bool {
+	g := t.segmentOf(e.Hash())
 	i := g.seek(e.Hash())
+	if g.slots[i] != 0 && g.slots[i].Hash() == e.Hash() {
+		return false
+	}
+	t.insertAt(g, i, e)
+	return true
+}
+
+func (t *Table) insertAt(g *segment, i int, e Entry) {
 	for carried := e; carried != 0; i++ {
 		carried, g.slots[i] = g.slots[i], carried
 	}

@@ -83,6 +83,9 @@ func (s *sliceIndex) locate(wanted tag) (page locator, tagged bool) {
 }
 
 func (s *sliceIndex) add(t tag, page locator) {
+	if s.pages.InsertIfAlone(t.entry(page)) {
+		return
+	}
 	if earlier, seen := s.locate(t); !seen {
 		s.pages.Insert(t.entry(page))
 	} else if earlier != page {

@@ -33,8 +33,9 @@ func NewRequest(id requestid.ID, key []byte, slot uint16, command []byte) (r Req
 
 // Set is NewRequest in place and without a fingerprint, for a caller that has the DigestOf the ID and the key.
 func (r *Request) Set(id *requestid.ID, digest *Digest, slot uint16) {
-	era, _ := id.Era()
-	*r = Request{Time: id.Time, Keep: id.Keep, Digest: *digest, Slot: slot, Era: era}
+	*r = Request{}
+	r.Time, r.Keep, r.Digest, r.Slot = id.Time, id.Keep, *digest, slot
+	r.Era, _ = id.Era()
 }
 
 // repeats reports whether a request is a retry of the one that has a record under its digest, and may get its reply.

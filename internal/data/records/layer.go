@@ -113,7 +113,14 @@ func (l *layer) prefetchEnd() {
 
 // add appends a change that only scans will see, and so touches no memory but the layer's end.
 // A key is either always added or always put.
-func (l *layer) add(key []byte, r Record) { l.addInGroup(key, r, digestGroup(groupOf(key))) }
+func (l *layer) add(key []byte, r Record) {
+	prefix := groupOf(key)
+	if last := int32(len(l.changes)) - 1; last >= 0 && bytes.HasPrefix(l.key(last), prefix) { // as on a hot board
+		l.addInGroup(key, r, l.changes[last].group)
+	} else {
+		l.addInGroup(key, r, digestGroup(prefix))
+	}
+}
 
 func (l *layer) addInGroup(key []byte, r Record, group uint32) {
 	size := int32(len(r.Value))

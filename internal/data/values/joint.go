@@ -30,7 +30,9 @@ func (tx *Tx) Next(position records.Position) (started bool) {
 		return false
 	}
 	tx.keys[0].keyCharges = keyCharges{}
-	tx.meter, tx.watch, tx.told = meter{}, deadlineWatch{}, told{}
+	tx.meter = meter{}
+	tx.watch = deadlineWatch{}
+	tx.told = told{}
 	tx.advanceTo(position)
 	return true
 }

@@ -44,8 +44,19 @@ const (
 	DiskLimit
 )
 
+// limits are the settings that the meter follows. They are copied twice for each call.
+type limits struct {
+	CallBytes, CallVisits, SortedSetBytes int64
+	LastOldVersion                        uint64
+	Level                                 clustermap.Level
+}
+
+func (l *limits) set(s *clustermap.Settings) {
+	l.CallBytes, l.CallVisits, l.SortedSetBytes, l.LastOldVersion, l.Level = s.CallBytes, s.CallVisits, s.SortedSetBytes, s.LastOldVersion, s.Level
+}
+
 type meter struct {
-	limits clustermap.Settings // zero if nothing is refused
+	limits limits // zero if nothing is refused
 	// used is what has been charged, and unmetered what is held besides.
 	used, unmetered int64
 	// changed is the part of used that is for elements written or removed.
@@ -62,7 +73,7 @@ type meter struct {
 
 // EnforceLimits has the Tx refuse what the partition's settings do not allow, counting what it has been charged already.
 func (tx *Tx) EnforceLimits() {
-	tx.meter.limits = tx.records.Settings
+	tx.meter.limits.set(&tx.records.Settings)
 	if tx.meter.used > 0 {
 		tx.Charge(0)
 	}
@@ -71,7 +82,7 @@ func (tx *Tx) EnforceLimits() {
 // LiftLimits has the Tx charge as under EnforceLimits, but refuse nothing. It is for where nothing would catch a Refusal.
 func (tx *Tx) LiftLimits() {
 	limits := &tx.meter.limits
-	*limits = tx.records.Settings
+	limits.set(&tx.records.Settings)
 	if broken.Rule("a call's limits outlast it") {
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"lanternfall.example/tallow/internal/data/records"
-	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
 // openedSets is the memory of the sorted sets that a call uses together, and that of the largest.
@@ -13,7 +12,7 @@ type openedSets struct{ bytes, largest int64 }
 func (o *openedSets) add(size int64) { o.bytes, o.largest = o.bytes+size, max(o.largest, size) }
 
 // exceed applies OpenLimit. However large one set is, it can be opened, and some small ones beside it.
-func (o *openedSets) exceed(limits *clustermap.Settings) bool {
+func (o *openedSets) exceed(limits *limits) bool {
 	const smallSetsShare = 8
 	return limits.SortedSetBytes != 0 && o.bytes > max(limits.SortedSetBytes, o.largest+limits.CallBytes/smallSetsShare)
 }
@@ -47,6 +46,7 @@ func (o *Opening) see(p *Partition, key []byte) int64 {
 
 // Exceeds reports whether the meter would refuse a call that opened them all.
 func (o *Opening) Exceeds(p *Partition) bool {
-	limits := p.Settings()
+	var limits limits
+	limits.set(&p.State().Settings)
 	return o.sets.exceed(&limits)
 }

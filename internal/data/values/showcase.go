@@ -93,7 +93,7 @@ func (s *showcase) init() {
 }
 
 // helpedBacklog is as many moves as are worth the waking of a thread.
-const helpedBacklog = 128
+const helpedBacklog = 384
 
 // publish hands over the draft, and starts an empty one.
 func (s *showcase) publish() {

@@ -78,7 +78,7 @@ func (e *Engine) ApplyBundle(id clustermap.PartitionID, entries []call.Committed
 }
 
 func (e *Engine) bundleLength(p *values.Partition, entries []call.Committed) int {
-	var seen [256 / 64]uint64 // a bit for each first byte of an ID's digest
+	var seen [64]uint64 // a bit for each value of twelve bits of an ID's digest
 	first, commands := entries[0], 0
 	for length, next := range entries {
 		c := next.Call
@@ -92,9 +92,9 @@ func (e *Engine) bundleLength(p *values.Partition, entries []call.Committed) int
 			return length // a Tx that has changed a shared set can read it only by taking the tree back, and shutting out its other readers
 		}
 		if c.RequestID != nil {
-			digest := *digestOf(c)
-			word, bit := &seen[digest[0]/64], uint64(1)<<(digest[0]%64)
-			isRepeat := *word&bit != 0 && slices.ContainsFunc(entries[:length], func(earlier call.Committed) bool { return earlier.Call.IDDigest == digest })
+			digest := digestOf(c)
+			word, bit := &seen[digest[0]%64], uint64(1)<<(digest[1]%64)
+			isRepeat := *word&bit != 0 && slices.ContainsFunc(entries[:length], func(earlier call.Committed) bool { return earlier.Call.IDDigest == *digest })
 			if isRepeat && !broken.Rule("a bundle holds a request ID twice") {
 				return length
 			}
@@ -183,8 +183,10 @@ func (u *unrecordedIDs) add(table *idtable.Table, request *idtable.Request, repl
 		table.Record(request, reply)
 		return
 	}
-	u.requests, u.replies = append(u.requests, *request), append(u.replies, reply...)
-	u.ends, u.changeExtent = append(u.ends, len(u.replies)), u.changeExtent || !table.Covers(request.Time)
+	u.requests = append(u.requests, *request)
+	u.replies = append(u.replies, reply...)
+	u.ends = append(u.ends, len(u.replies))
+	u.changeExtent = u.changeExtent || !table.Covers(request.Time)
 }
 
 func (u *unrecordedIDs) record(table *idtable.Table) {

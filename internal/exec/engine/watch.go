@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
@@ -101,7 +100,9 @@ func (x *execution) runWrite(cmd *command.Command) {
 	var first *values.Key // which is most often the only one
 	for i := range cmd.KeyCount() {
 		key := tx.Key(cmd.KeyAt(i))
-		first, x.lifetimes = cmp.Or(first, key), append(x.lifetimes, lifetimeOf(key))
+		if x.lifetimes = append(x.lifetimes, lifetimeOf(key)); i == 0 {
+			first = key
+		}
 	}
 	if cmd.Spec.Is(command.PerPartition) {
 		x.noteFlush()

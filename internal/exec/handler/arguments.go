@@ -38,6 +38,9 @@ func parseDouble(text []byte) (float64, bool) {
 
 // parseScore is parseDouble without hexadecimal numbers, which only entries of release 0.1 may have.
 func (c *run) parseScore(text []byte) (float64, bool) {
+	if whole, ok := parseInteger(text); ok {
+		return float64(whole), true
+	}
 	value, ok := parseDouble(text)
 	return value, ok && !c.refusesHexadecimal(text)
 }

@@ -84,10 +84,9 @@ func (r *Runner) Run(scope *Scope, cmd *command.Command, out *Output) {
 		return
 	}
 	c := &r.run
-	scratch, sketches, increments := c.scratch[:0], c.sketches, c.increments
-	*c = run{}
+	c.runState = runState{}
 	c.Scope, c.Output, c.spec, c.args, c.writes, c.subscribers, c.isUnheeded = scope, out, cmd.Spec, cmd.Args, writes, cmd.Subscribers, cmd.IsUnheeded
-	c.scratch, c.sketches, c.increments = scratch, sketches, increments
+	c.scratch = c.scratch[:0]
 	start, exempt := len(out.Body), out.exempt
 	if writes {
 		c.built = scope.builtByWrites
@@ -121,6 +120,19 @@ type run struct {
 	spec   *command.Spec
 	args   [][]byte
 	writes bool
+
+	subscribers uint32
+	isUnheeded  bool
+	runState
+
+	// These are working memory, reused by each command.
+	scratch    []byte
+	sketches   *sketchMemory
+	increments []zset.Increment
+}
+
+// runState is the part of a run that starts at zero.
+type runState struct {
 	// wantsValues says that the picks of a hash need more than their names.
 	wantsValues bool
 	built       int // counts towards MaxBuiltBytes
@@ -129,13 +141,7 @@ type run struct {
 	failure         command.Error
 	generator       rand.PCG // see chance
 	seeded          bool
-	scratch         []byte
-	sketches        *sketchMemory
-	increments      []zset.Increment
 	slab            []byte // see keep
-
-	subscribers uint32
-	isUnheeded  bool
 }
 
 func (c *run) fail(failure command.Error) {
