@@ -83,7 +83,7 @@ type moveQueue struct {
 	// round counts the calls of begin.
 	round uint64
 	// newNames is the memory of the names of the moves that have no ref.
-	newNames [queueMoves][]byte
+	newNames      [queueMoves][]byte
 	known         knownScores
 	length, bytes int
 	_             cpu.CacheLinePad
