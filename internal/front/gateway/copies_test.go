@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/data/changes"
 	"lanternfall.example/tallow/internal/front/conn"
 	"lanternfall.example/tallow/internal/front/keeper"
 	"lanternfall.example/tallow/internal/proto/requestid"
@@ -321,6 +322,37 @@ func TestCopies(t *testing.T) {
 		u.script("ZCARD large => :2000")
 		if info := string(u.raw("INFO copies")); !strings.Contains(info, "is left for copies") || g.count("copy_fills_total") > 0 {
 			t.Errorf("INFO says %s", info)
+		}
+	})
+
+	t.Run("are fed one entry's changes whole, however long", func(t *testing.T) {
+		t.Parallel()
+		u, ids := connect(t, relaying.address), requestid.NewGenerator()
+		pull := func(line string) changes.Pull {
+			u.send(line)
+			reply := u.read()
+			pull, err := changes.ParsePull(reply.Bytes)
+			if err != nil {
+				t.Fatalf("%s gives %.200v", line, reply)
+			}
+			return pull
+		}
+		u.fillBoard("long", 2000)
+		for i := range 64 { // since a ring has an eighth of its board's size
+			u.script(fmt.Sprintf("ZADD long 1 %0250000d => :1", i))
+		}
+		for _, count := range []int{1, 12} { // a reply of over a megabyte is fetched in pieces
+			line, add, want := fmt.Sprintf("ZCHANGES long %d 0", pull("ZCHANGES long 0 0").Version), "ZADD long", changes.List{}
+			for i := range count {
+				name := fmt.Sprintf("%0100000d", count+i)
+				add, want = add+" 1 "+name, want.WithScore([]byte(name), 1)
+			}
+			u.script(add + " => :...")
+			for _, got := range []changes.Pull{pull(line), pull("ONCE " + ids.Next() + " " + line)} {
+				if !bytes.HasPrefix(got.List, want) {
+					t.Errorf("%d long names give a pull of kind %d, with %d bytes", count, got.Kind, len(got.List))
+				}
+			}
 		}
 	})
 
