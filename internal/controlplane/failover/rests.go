@@ -2,6 +2,7 @@ package failover
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -53,11 +54,14 @@ type edgeWatch struct {
 
 // judgeWaits takes in the reports that have come since the last review.
 func (p *edgePlan) judgeWaits() {
-	earlier := p.watch.edges
-	p.watch.edges = make(map[clustermap.NodeID]*edgeWatch, len(p.edges))
+	if p.watch.edges == nil {
+		p.watch.edges = map[clustermap.NodeID]*edgeWatch{}
+	}
+	// One that is closed is remembered for a while, since it may only have paused.
+	maps.DeleteFunc(p.watch.edges, func(_ clustermap.NodeID, w *edgeWatch) bool { return p.now.Sub(w.weighedAt) > replaceRestedAfter })
 	spans := make([]time.Duration, len(p.edges))
 	for i, edge := range p.edges {
-		w, node := cmp.Or(earlier[edge.Node], new(edgeWatch)), &p.nodes[edge.Node-1]
+		w, node := p.speedOf(edge), &p.nodes[edge.Node-1]
 		p.watch.edges[edge.Node] = w
 		if at := slices.IndexFunc(node.edges, func(r control.EdgeReport) bool { return r.Slot == p.hot.Slot }); at >= 0 && node.edges[at].Wait > 0 {
 			spans[i] = w.hear(&node.edges[at], node.heard)
@@ -82,8 +86,15 @@ func standsOut(wait, usual time.Duration) bool {
 
 // hear returns the time for which a report stands, which is zero for one that it has had.
 func (w *edgeWatch) hear(report *control.EdgeReport, at time.Time) (span time.Duration) {
-	span, w.weighedAt = min(at.Sub(w.weighedAt), mostPerReport), at
-	if w.latest = report.Wait; report.Filling && w.hasHadCopy {
+	silence := at.Sub(cmp.Or(w.weighedAt, at.Add(-mostPerReport)))
+	if silence == 0 {
+		return 0
+	}
+	span, w.weighedAt, w.latest = min(silence, mostPerReport), at, report.Wait
+	if silence > silentAfter { // a client might have waited for all of it
+		w.latest = max(w.latest, silence)
+	}
+	if report.Filling && w.hasHadCopy {
 		w.latest = max(w.latest, refillWait)
 	}
 	w.hasHadCopy = w.hasHadCopy || !report.Filling
@@ -125,7 +136,7 @@ func (p *edgePlan) speedOf(edge clustermap.Edge) *edgeWatch {
 	if w := p.watch.edges[edge.Node]; w != nil {
 		return w
 	}
-	return new(edgeWatch) // it has just been recruited
+	return new(edgeWatch)
 }
 
 // isLimp goes by an edge's waits where they are known, since a node may be barred for what its clients do not notice.
@@ -151,7 +162,8 @@ func (p *edgePlan) reviewRests() {
 	resting := p.count(isResting)
 	room := mostResting(resting+p.count(isOpen)) - resting
 	for i, edge := range p.edges {
-		if w := p.speedOf(edge); isOpen(edge) && w.evidence == slowFrom {
+		old, _ := p.hot.Edge(edge.Node)
+		if w := p.speedOf(edge); isOpen(edge) && (w.evidence == slowFrom || w.isSlow && !isOpen(old)) {
 			slow = append(slow, i)
 		}
 	}

@@ -193,10 +193,19 @@ func TestAnEdgeThatRestsForLongGivesWayToASpareNode(t *testing.T) {
 }
 
 func TestAnEdgeThatKeepsFallingSilentRests(t *testing.T) {
-	e, beat := newTimedEvent(t, 3, 0), 0
-	e.extra[e.edges[2]] = time.Second
-	e.countRests(8*time.Second, func() { e.quiet[e.edges[2]], beat = beat%7 < 6, beat+1 })
-	e.expectResting(e.edges[2])
+	for _, silence := range []time.Duration{silentAfter + time.Second/2, downAfter + time.Second} {
+		e, openings := newTimedEvent(t, 3, 0), 0
+		for range 20 {
+			e.quiet[e.edges[2]] = true
+			e.run(silence)
+			clear(e.quiet)
+			e.run(time.Second)
+			openings += demerit(slices.Contains(e.open(), e.edges[2]))
+		}
+		if e.expectResting(e.edges[2]); openings > 4 {
+			t.Errorf("between silences of %v, it has opened %d times", silence, openings)
+		}
+	}
 }
 
 func TestNoEdgeRestsUntilTheOneThatItRelievesKnowsThatItIsOpen(t *testing.T) {
