@@ -35,7 +35,7 @@ type throttle struct {
 	// The limit was last cut at cutAt, from cutFrom blocks under way.
 	cutAt, slowUntil instant
 	cutFrom          int
-	// matchesUntil is a while after a gateway's last open block came.
+	// matchesUntil is a while after the last open block came.
 	matchesUntil instant
 	// servedAt is when a block was last served.
 	servedAt instant
@@ -68,7 +68,7 @@ type permit struct {
 // enter calls the permit's start once, unless it leaves first.
 func (t *throttle) enter(s *permit) {
 	t.mu.Lock()
-	if t.waiting = append(t.waiting, s); s.isShared && s.isOpen {
+	if t.waiting = append(t.waiting, s); s.isOpen {
 		t.matchesUntil = now() + longestSlowSpell
 	}
 	t.mu.Unlock()

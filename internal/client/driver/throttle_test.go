@@ -113,6 +113,18 @@ func TestSlowStepLeavesAGatewayRoomForSeveralMatches(t *testing.T) {
 	})
 }
 
+func TestSlowStepDoesNotMakeAGoClientsMatchesTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := &throttle{limit: leastOpenPermits, fastest: time.Millisecond, cutAt: now(), matchesUntil: now()}
+		s := &permit{deadline: now() + time.Hour, isOpen: true, start: func(bool) {}}
+		gate.enter(s)
+		defer gate.leave(s, false)
+		if gate.noteStep(s, now(), now()+time.Second); gate.limit != leastOfLoop {
+			t.Errorf("the limit is %d, want %d", gate.limit, leastOfLoop)
+		}
+	})
+}
+
 func TestOpenBlocksKeepTheirPermitsWhileSuchBlocksAreServedSlowly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := &throttle{limit: leastOpenPermits, cutAt: now(), slowUntil: now()}
