@@ -43,7 +43,9 @@ func (q *partitionQueue) answer(r *request, reply Reply, err error, now instant)
 			q.failAttempt(r, q.lastError, now)
 			break
 		}
-		q.noteRead(r, now)
+		if q.noteRead(r, now); r.taking.IsScript {
+			q.scriptWindow.noteReply(r.attempt.sentAt, now)
+		}
 		q.succeedInOrder(r, reply, err)
 	case misdated:
 		q.answerMisdated(r, code, now)

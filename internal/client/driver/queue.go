@@ -51,12 +51,13 @@ type partitionQueue struct {
 	searchAt     instant // when to look for those that have
 	sparedUntil  instant // no request is overdue before this
 
-	conn     *conn // meaningful while the queue awaitsNode
-	room     room
-	routedIn int  // the router's edition in which conn was last known to be right
-	edgesIn  int  // likewise that of the client's edges
-	atBackup bool // conn is to a backup, and only reads are in flight
-	window   int  // bounds inFlight
+	conn         *conn // meaningful while the queue awaitsNode
+	room         room
+	routedIn     int  // the router's edition in which conn was last known to be right
+	edgesIn      int  // likewise that of the client's edges
+	atBackup     bool // conn is to a backup, and only reads are in flight
+	window       int  // bounds inFlight
+	scriptWindow scriptWindow
 	run
 
 	justServed bool // a request has had its reply since the queue last advanced

@@ -20,6 +20,37 @@ const (
 // that takes turns has only turnLength in flight, or a few deep pipelines would stand before every other client.
 const crowdedReplies, turnLength = 1024, 16
 
+// A script may take a thousand times as long as a command, so that count bounds no wait. A client that gets no reply for seconds
+// can't be seen to be there, and has its writes refused (front/conn/presence.go). So a gateway's stream starts with firstScripts in flight.
+// Each prompt reply adds one. Behind a longScriptWait it has only twice as many as are answered in a scriptBurst. Quick scripts
+// that wait for a slow commit are all answered together, so their number still grows.
+const (
+	leastScripts, firstScripts  = 4, 16
+	longScriptWait, scriptBurst = 100 * time.Millisecond, 10 * time.Millisecond
+)
+
+// A scriptWindow is one queue's.
+type scriptWindow struct {
+	// growth is beyond firstScripts.
+	growth int
+	// burst counts the replies since burstAt, and lastBurst those of the one before.
+	burst, lastBurst int
+	burstAt          instant
+}
+
+func (w *scriptWindow) size() int { return firstScripts + w.growth }
+
+func (w *scriptWindow) noteReply(sentAt, now instant) {
+	if now-w.burstAt > scriptBurst {
+		w.burst, w.lastBurst, w.burstAt = 0, w.burst, now
+	}
+	if w.burst++; now-sentAt > longScriptWait {
+		w.growth = max(2*w.burst, 2*w.lastBurst, leastScripts) - firstScripts
+	} else {
+		w.growth = min(w.growth+1, maxInFlight)
+	}
+}
+
 // A room says how a queue with nothing in flight stands with its connection's window.
 type room uint8
 
@@ -76,6 +107,8 @@ func (q *partitionQueue) hasRoomFor(r *request) bool {
 	case q.atBackup && (!r.suitsBackup() || q.client.reads.share == 0):
 		return false
 	case r.mode == forwarded && !r.isForMany && q.inFlight >= turnLength && c.owed.count >= crowdedReplies:
+		return false
+	case r.taking.IsScript && r.mode == forwarded && !r.isForMany && q.scripts >= q.scriptWindow.size():
 		return false
 	case r.bulk:
 		return c.bulk && len(c.window.waiting) == 0 && c.window.admits(q.partition)

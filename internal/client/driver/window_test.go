@@ -165,3 +165,54 @@ func TestBusyBulkConnectionIsNotTakenForASilentNode(t *testing.T) {
 	inspect(t, c, "the node is heard", func() bool { return !bulk.isSilent(bulk.heard + patience + 1) })
 	inspect(t, c, "the connection is given up in the end", func() bool { return bulk.isSilent(now() + bulkPatience) })
 }
+
+func TestGatewaysStreamOfScriptsStartsSlowly(t *testing.T) {
+	const depth = 100
+	f := newFakeCluster(t)
+	arrived := make(chan call, depth+1)
+	f.setHandler(func(c call) { arrived <- c })
+	c := quietClient(t, f)
+	stream := c.Stream().InTurn(firstTurn())
+	var last outcome
+	for range depth {
+		last = send(t, stream, "EVAL", "return 1", 1, "deep")
+	}
+	send(t, c.Stream(), "INCR", "light")
+	var ahead []call
+	for next := receive(t, arrived); !strings.HasSuffix(next.String(), "light"); next = receive(t, arrived) {
+		ahead = append(ahead, next)
+	}
+	if len(ahead) > firstScripts {
+		t.Fatalf("%d scripts stand before the light request", len(ahead))
+	}
+	for served := range depth {
+		if served < len(ahead) {
+			ahead[served].reply(":1")
+		} else {
+			receive(t, arrived).reply(":1")
+		}
+	}
+	last.wantReply(t, ":1")
+}
+
+func TestWindowOfScriptsShrinksForAQueueAndNotForSlowCommits(t *testing.T) {
+	var w scriptWindow
+	var now instant
+	serveAll := func(eachTakes time.Duration) {
+		sentAt := now
+		now += time.Second
+		for range w.size() {
+			now += eachTakes
+			w.noteReply(sentAt, now)
+		}
+	}
+	for range 3 {
+		serveAll(time.Microsecond)
+	}
+	if w.size() != 8*firstScripts {
+		t.Errorf("after three slow commits it is %d", w.size())
+	}
+	if serveAll(scriptBurst); w.size() != leastScripts {
+		t.Errorf("behind slow scripts it is %d", w.size())
+	}
+}

@@ -24,7 +24,7 @@ const (
 	// One that holds more hides a hang-up for another signLife for each sendBuffer.
 	sendBuffer = 6 << 20
 	// signLife is how long a bulk load is left unread after a sign.
-	signLife = 500 * time.Millisecond
+	signLife = 700 * time.Millisecond
 )
 
 // Signs has what a connection has noticed of its client. Each is a time, or zero.
