@@ -12,4 +12,20 @@
 
 **Test.** `TestAStandbyKeepsWhatItsSourceHasLost`.
 
-**Still open.** If every partition that lost entries has logged as many new ones before the standby's first cut, nothing shows. That takes a link that is down meanwhile. `TestOpenBugASourceOutgrowsItsRollback` shows it.
+## A source that outgrows its rollback
+
+If every partition that lost entries had logged as many new ones before the standby's first cut, nothing showed. On real processes, a standby that was down while its source went back and took 50 writes came up `HEALTHY`, and went on following.
+
+| option | outcome |
+| --- | --- |
+| A source's node says that its log contradicts the reader's | It can't once the log is trimmed, which a long cut of the link makes likely |
+| Each cut has the first entry of each partition's epoch | The next failover or move erases that |
+| **The map keeps the length from which each partition went on after its last whole restart** | Built. Trimming, moves and ordinary failovers leave it |
+
+A failover that no process of the in-sync set has answered records its epoch and its candidate's length, from level 7. A standby stops if its instant has more of an earlier epoch in that generation. The same real processes then reported the rollback, and had the lost write after a promotion.
+
+**Cost.** About 20 bytes for each partition in the map, once the cluster has been restarted whole.
+
+**Test.** `TestAStandbyStopsThoughItsSourceHasOutgrownItsRollback`.
+
+**Still open.** A second whole restart, after the source has outgrown its loss and before the standby has reached it, replaces the record. A list of them would cost every cluster's map more, and would still need a bound. `TestOpenBugASecondRestartHidesASourcesRollback` shows it.

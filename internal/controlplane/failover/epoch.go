@@ -52,6 +52,10 @@ func (e *edit) tally(t Tally) {
 	if f.MayLead(e.Map, t.Candidate) {
 		p = e.changePartition(p.ID)
 		p.Phase, p.Leader = clustermap.Levelling, t.Candidate
+		if e.Map.Level >= clustermap.Level7 && (len(f.Recorded) == 0 || f.Rebuilt) {
+			answer, _ := firstAnswer(t.Candidate.Node, f.Latest)
+			p.Resumed = clustermap.Position{Epoch: p.Epoch, Seq: answer.End.Seq}
+		}
 	}
 }
 

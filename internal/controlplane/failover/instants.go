@@ -34,7 +34,7 @@ type standbyWatch struct {
 	taken uint
 	// notices has the outcome of the last one to each old source.
 	notices map[clustermap.ClusterID]error
-	// advanced says that one of them has become the instant, and wentBack that one has shown the source to have lost entries.
+	// advanced says that one of them has become the instant, and wentBack that the source has been found to have lost entries.
 	advanced, wentBack bool
 	// refusal is why nothing is taken from the source, and the others are why the last attempts failed.
 	refusal, sourceErr, cutErr error
@@ -80,7 +80,8 @@ func (d *Director) accept(source *SourceMap) bool {
 		w.source = nil
 	}
 	d.nextReview = time.Time{}
-	return w.refusal == nil
+	w.wentBack = w.wentBack || w.refusal == nil && source.hasResumedShortOf(d.state.Map.Standby.Instant)
+	return w.refusal == nil && !w.wentBack
 }
 
 // HearCut takes the source's newest cut, or why there is none. source is a map from no earlier than the cut (S6),
@@ -109,13 +110,13 @@ func (d *Director) HearCut(cut *clustermap.Cut, source *SourceMap, during contro
 	})
 }
 
-// hasLostEntries reports whether a later cut has a shorter log than the instant. Within a generation, nothing that has committed is ever given up.
+// hasLostEntries reports whether a later cut has a shorter log than the instant.
 func hasLostEntries(instant, cut *clustermap.Cut) bool {
 	if instant == nil || cut.Time <= instant.Time {
 		return false
 	}
 	for p, end := range cut.Ends {
-		if held := instant.Ends[p]; end.Epoch.Generation() == held.Epoch.Generation() && end.Seq < held.Seq {
+		if isShorter(end, instant.Ends[p]) {
 			return true
 		}
 	}

@@ -263,13 +263,71 @@ func TestForgetWithoutAnInstantErasesNothing(t *testing.T) {
 	}
 }
 
-func TestOpenBugASourceOutgrowsItsRollback(t *testing.T) {
+// restartFrom starts every node again, and has the first partition go on from logs of some length.
+func (s *script) restartFrom(seq clustermap.Seq) {
+	s.restart(a, b, c)
+	for node := a; node <= c; node++ {
+		s.answer(node, seq)
+	}
+	s.activate()
+}
+
+func (s *script) activate() {
+	leader := s.partition().Leader.Node
+	s.record(leader, leader%3+1, (leader+1)%3+1)
+}
+
+// stopsAt has a standby hear a cut in which the source's logs have grown past the instant.
+func (s *script) stopsAt(source *script) bool {
+	end := clustermap.Position{Epoch: source.partition().Epoch, Seq: 30}
+	s.takeCut(source, &clustermap.Cut{Time: 100, Ends: clustermap.Ends{end, end}}, 100)
+	return hasStopped(s.state.Map)
+}
+
+func TestAStandbyStopsThoughItsSourceHasOutgrownItsRollback(t *testing.T) {
+	for length, stops := range map[clustermap.Seq]bool{4: true, 8: true, 9: false, 12: false} {
+		source, standby := newPair(t)
+		standby.catchUp(source, 9)
+		source.restartFrom(length)
+		leader := source.partition().Leader.Node
+		source.resign(leader, 0) // an ordinary failover leaves the evidence
+		for node := a; node <= c; node++ {
+			source.answer(node, 20)
+		}
+		if source.activate(); source.partition().Phase != clustermap.Active || standby.stopsAt(source) != stops {
+			t.Errorf("after a restart from entry %d, the standby has stopped: %t", length, !stops)
+		}
+	}
+}
+
+func TestAnInstantFromAfterARestartIsNotHeldAgainstIt(t *testing.T) {
+	source, standby := newPair(t)
+	source.restartFrom(4)
+	end := clustermap.Position{Epoch: source.partition().Epoch, Seq: 9}
+	standby.hold(a, control.Holding{Synced: []clustermap.Position{end}})
+	standby.hold(b, control.Holding{Synced: []clustermap.Position{end}})
+	standby.takeCut(source, &clustermap.Cut{Time: 9, Ends: clustermap.Ends{end, end}}, 9)
+	if standby.expectInstant(9); standby.stopsAt(source) {
+		t.Error("the standby has stopped")
+	}
+}
+
+func TestARestartInASuccessorsFormerLifeIsNotHeldAgainstIt(t *testing.T) {
+	successor := newRegion(t, 1)
+	successor.restartFrom(4)
+	p := (&edit{State: successor.state, before: successor.state.Map}).changePartition(0)
+	if p.Epoch = p.Epoch.NextGeneration(); SourceMapOf(successor.state.Map).hasResumedShortOf(cutAt(9, 9)) {
+		t.Error("its old source would stop following it")
+	}
+}
+
+func TestOpenBugASecondRestartHidesASourcesRollback(t *testing.T) {
 	source, standby := newPair(t)
 	standby.catchUp(source, 9)
-	end := clustermap.Position{Epoch: 2, Seq: 20} // epoch 2 began at entry 5
-	standby.takeCut(source, &clustermap.Cut{Time: 100, Ends: clustermap.Ends{end, end}}, 100)
+	source.restartFrom(4)
+	source.restartFrom(20)
 	var symptom error
-	if !hasStopped(standby.state.Map) {
+	if !standby.stopsAt(source) {
 		symptom = errors.New("the standby goes on following a source that has lost entries 5 to 9")
 	}
 	knownbug.Expect(t, "standby-follows-a-rollback", symptom)

@@ -15,6 +15,8 @@ type SourceMap struct {
 	// Settings has all but the nodes and partitions.
 	Settings *clustermap.Delta
 	Routes   *clustermap.Source
+	// resumed has each partition's [clustermap.Partition.Resumed]. Only the director needs it, so it is not logged.
+	resumed []clustermap.Position
 }
 
 // SourceMapOf sums up the map of a cluster that has been created.
@@ -28,6 +30,7 @@ func SourceMapOf(m *clustermap.Map) *SourceMap {
 		routes.PeerAddrs = append(routes.PeerAddrs, node.PeerAddr)
 	}
 	var changed clustermap.Version
+	resumed := make([]clustermap.Position, len(m.Partitions))
 	for _, p := range m.Partitions {
 		holders := []clustermap.NodeID{p.Primary().Node}
 		for _, node := range replicaNodes(p) {
@@ -36,15 +39,37 @@ func SourceMapOf(m *clustermap.Map) *SourceMap {
 			}
 		}
 		routes.Holders, changed = append(routes.Holders, holders), max(changed, p.Changed)
+		if p.Resumed.Epoch.Generation() == p.Epoch.Generation() { // an earlier one may be from before it took another cluster's logs
+			resumed[p.ID] = p.Resumed
+		}
 	}
 	routes.Layout = m.History().StampAt(changed)
-	return &SourceMap{Settings: settings, Routes: routes}
+	return &SourceMap{Settings: settings, Routes: routes, resumed: resumed}
 }
 
 // hasGoneBack reports whether the source lacks a map or an entry that the standby has followed. Its positions may then name other entries.
 func (s *SourceMap) hasGoneBack(followed *clustermap.Source) bool {
 	history := clustermap.History{Cluster: s.Settings.Cluster, Version: s.Settings.To, Eras: s.Settings.Eras}
 	return followed != nil && (followed.WentBack || !history.Contains(followed.Layout))
+}
+
+// hasResumedShortOf reports whether some partition has gone on from a log that lacked an entry of the instant.
+// Unlike a short log, that shows however much it has logged since.
+func (s *SourceMap) hasResumedShortOf(instant *clustermap.Cut) bool {
+	if instant == nil || len(instant.Ends) != len(s.resumed) {
+		return false
+	}
+	for p, held := range instant.Ends {
+		if resumed := s.resumed[p]; held.Epoch < resumed.Epoch && isShorter(resumed, held) {
+			return true
+		}
+	}
+	return false
+}
+
+// isShorter reports whether a later log has lost entries. Within a generation, nothing that has committed is ever given up.
+func isShorter(later, held clustermap.Position) bool {
+	return later.Epoch.Generation() == held.Epoch.Generation() && later.Seq < held.Seq
 }
 
 // hasStopped reports whether a standby keeps its instant until an operator decides, since its source has lost entries.

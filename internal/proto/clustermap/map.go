@@ -136,6 +136,9 @@ type Partition struct {
 	ExtraQuorum uint8 `cbor:"10,keyasint,omitempty"`
 	// Dated is how much of Epoch stands for time, which the controllers add where they may have forgotten epochs. It is zero below Level5.
 	Dated uint32 `cbor:"11,keyasint,omitempty"`
+	// Resumed has the last epoch that began from the disks alone, with no process of the set left, and the length of the log
+	// that it went on from. A standby that holds more of an earlier epoch thus knows those disks to be old. It needs Level7.
+	Resumed Position `cbor:"12,keyasint,omitzero"`
 }
 
 // Replica assigns a copy of a partition to a node.

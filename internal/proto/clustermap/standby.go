@@ -199,7 +199,7 @@ type Source struct {
 	Holders [][]NodeID `cbor:"3,keyasint,omitempty"`
 	// Generation is the highest of its epochs'. Replicas take nothing of a later one, so that none has any of a promotion's.
 	Generation uint32 `cbor:"8,keyasint,omitempty"`
-	// WentBack says that one of its logs has since been found shorter than at the instant. It needs Level7.
+	// WentBack says that one of its logs has since been found to lack entries of the instant. It needs Level7.
 	WentBack bool `cbor:"9,keyasint,omitempty"`
 }
 

@@ -63,6 +63,6 @@ func vitalOfNode(n clustermap.Node) clustermap.Node {
 func vitalOfPartition(p clustermap.Partition) clustermap.Partition {
 	p.Changed, p.Phase, p.Leader, p.Successor, p.Dated = 0, 0, clustermap.Member{}, 0, 0
 	p.InSync, p.Former, p.Replicas, p.ExtraQuorum = nil, nil, nil, 0
-	p.Epoch = clustermap.Epoch(p.Epoch.Generation())
+	p.Epoch, p.Resumed = clustermap.Epoch(p.Epoch.Generation()), clustermap.Position{}
 	return p
 }
