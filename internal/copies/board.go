@@ -2,6 +2,7 @@ package copies
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"lanternfall.example/tallow/internal/base/broken"
@@ -12,8 +13,6 @@ import (
 // Why a board has lost its members.
 var (
 	ErrLost = errors.New("the source no longer has the changes since the copy's version")
-	// ErrOvertaken is for a fill.
-	ErrOvertaken = errors.New("the set was replaced, or changed too much, while it was being copied")
 	// ErrWrong means a bug, or failing hardware, here or at a replica.
 	ErrWrong = errors.New("the copy differs from its source")
 )
@@ -24,9 +23,9 @@ type Phase uint8
 const (
 	// Empty has no members, and only follows the set's state.
 	Empty Phase = iota
-	// Filling keeps the changes while Fill runs.
+	// Filling has the members up to some place, as they were at the version of its last page. It keeps the changes since.
 	Filling
-	// Replaying has the fill's members, and works through those changes.
+	// Replaying has all members, and works through those changes.
 	Replaying
 	// Exact has the set as it was at the end of the last pull.
 	Exact
@@ -50,9 +49,9 @@ type Board struct {
 	// backlog has the changes after version, until the board is Exact.
 	backlog      []changes.List
 	backlogBytes int64
-	// unseen has the versions of the fill's pages that the replay has yet to pass, in order.
-	unseen []changes.Version
-	fills  FillNumber
+	// edge is the place through which a Filling board with a set has the members.
+	edge  changes.Item
+	fills FillNumber
 }
 
 // A FillNumber names one fill of a board.
@@ -104,7 +103,7 @@ func (b *Board) Take(pull *changes.Pull) error {
 	case b.phase != Exact:
 		return b.putOff(pull.List)
 	}
-	if err := b.apply(pull.List); err != nil {
+	if _, err := b.apply(pull.List, math.MaxUint64); err != nil {
 		return b.fail(err)
 	}
 	return b.checkSize()
@@ -114,8 +113,10 @@ func (b *Board) putOff(list changes.List) error {
 	if len(list) > 0 && (b.phase != Filling || !broken.Rule("F8 changes during a fill are dropped")) {
 		b.backlog, b.backlogBytes = append(b.backlog, slices.Clone(list)), b.backlogBytes+int64(len(list))
 	}
-	if b.backlogBytes > mostBacklog(b.latest) {
-		return b.fail(ErrOvertaken)
+	for b.backlogBytes > mostBacklog(b.latest) {
+		if err := b.replayList(math.MaxUint64); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -138,23 +139,11 @@ func (b *Board) fail(err error) error {
 // WantsFill reports whether the board is Empty, and its key has a sorted set.
 func (b *Board) WantsFill() bool { return b.phase == Empty && b.latest.Members > 0 }
 
-// BeginFill must come before the first page is asked for.
+// BeginFill has the board keep its changes. It can take no page of an earlier version, so it should come well before the first.
 func (b *Board) BeginFill() FillNumber {
 	b.Clear()
 	b.phase, b.version = Filling, b.latest.Version
 	return b.fills
-}
-
-// EndFill takes what Fill has made. Replay must follow.
-func (b *Board) EndFill(number FillNumber, filled Filled) {
-	if b.phase != Filling || number != b.fills {
-		return
-	}
-	b.phase, b.set, b.nameBytes, b.longest, b.unseen = Replaying, filled.set, filled.nameBytes, filled.longest, filled.versions
-	if broken.Rule("F8 the versions of pages are not checked") {
-		b.unseen = nil
-	}
-	b.passVersion()
 }
 
 // Replay does a short step of a Replaying board's work, and reports whether there may be more before the next pull. An error is as for Take.
@@ -162,48 +151,46 @@ func (b *Board) Replay() (more bool, err error) {
 	switch {
 	case b.phase != Replaying:
 		return false, nil
-	case len(b.unseen) > 0 && b.unseen[0] < b.version:
-		return false, b.fail(ErrOvertaken)
 	case len(b.backlog) > 0:
-		list := b.backlog[0]
-		b.backlog[0], b.backlog, b.backlogBytes = nil, b.backlog[1:], b.backlogBytes-int64(len(list))
-		if err := b.apply(list); err != nil {
-			return false, b.fail(err)
-		}
-		return true, nil
-	case len(b.unseen) > 0:
-		return false, nil
+		err := b.replayList(math.MaxUint64)
+		return err == nil, err
 	}
-	b.phase, b.backlog, b.unseen = Exact, nil, nil
+	b.phase, b.backlog = Exact, nil
 	return false, b.checkSize()
 }
 
-func (b *Board) passVersion() {
-	if len(b.unseen) > 0 && b.unseen[0] == b.version {
-		b.unseen = b.unseen[1:]
+// replayList applies the backlog's oldest list, or as much of it as reaches a version.
+func (b *Board) replayList(until changes.Version) error {
+	rest, err := b.apply(b.backlog[0], until)
+	if err != nil {
+		return b.fail(err)
 	}
+	if b.backlogBytes -= int64(len(b.backlog[0]) - len(rest)); len(rest) == 0 {
+		b.backlog[0], b.backlog = nil, b.backlog[1:]
+	} else {
+		b.backlog[0] = rest
+	}
+	return nil
 }
 
 // apply takes a batch of changes through each cache miss together, which halves their cost on a large set.
-func (b *Board) apply(list changes.List) error {
+// It stops once it has reached a version.
+func (b *Board) apply(list changes.List, until changes.Version) (rest changes.List, _ error) {
 	var (
 		item    changes.Item
 		batch   [zset.PrefetchBatch]zset.Increment
 		removed [zset.PrefetchBatch]bool
 	)
-	for len(list) > 0 {
+	for len(list) > 0 && b.version < until {
 		count := 0
-		for count < len(batch) && len(list) > 0 {
+		for count < len(batch) && len(list) > 0 && b.version < until {
 			if err := list.Cut(&item); err != nil {
-				return err
+				return nil, err
 			}
-			if item.Step > 0 {
-				b.version += item.Step
-				b.passVersion()
-				continue
+			if b.version += item.Step; item.Step == 0 && b.set != nil {
+				batch[count], removed[count] = zset.Increment{Member: item.Member, Amount: item.Score}, item.Removed || b.isBeyondEdge(&item)
+				count++
 			}
-			batch[count], removed[count] = zset.Increment{Member: item.Member, Amount: item.Score}, item.Removed
-			count++
 		}
 		if count > 1 {
 			b.set.PrefetchScores(batch[:count])
@@ -212,7 +199,7 @@ func (b *Board) apply(list changes.List) error {
 			b.change(change.Member, change.Amount, removed[i])
 		}
 	}
-	return nil
+	return list, nil
 }
 
 func (b *Board) change(member []byte, score float64, removed bool) {

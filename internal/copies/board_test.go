@@ -24,6 +24,8 @@ type localPager struct {
 	asked  []changes.PageRequest
 	buffer changes.List
 	spent  time.Duration
+	board  *Board
+	fill   FillNumber
 }
 
 func (p *localPager) Ask(request changes.PageRequest) { p.asked = append(p.asked, request) }
@@ -35,6 +37,15 @@ func (p *localPager) Take() (changes.Page, error) {
 	p.spent += time.Since(began)
 	return page, err
 }
+
+func (p *localPager) Load(page changes.Page, through changes.Bound) Verdict {
+	verdict, _ := p.board.Load(p.fill, page, through) // it is then Unwanted
+	return verdict
+}
+
+func (*localPager) Ahead() int { return 32 }
+
+func (p *localPager) Pause() error { return errors.New("a page is of no use") }
 
 // filledBoard returns an Exact board at version 1, its source, and the time that the source and the filler have spent.
 func filledBoard(t testing.TB, members int) (board *Board, source *zset.SortedSet, atSource, atFiller time.Duration) {
@@ -49,10 +60,8 @@ func filledBoard(t testing.TB, members int) (board *Board, source *zset.SortedSe
 	})
 	board = new(Board)
 	err = errors.Join(err, board.Take(&changes.Pull{Kind: changes.Lost, State: state}))
-	number, began := board.BeginFill(), time.Now()
-	pager := &localPager{set: source}
-	filled, fillErr := Fill(state, pager)
-	board.EndFill(number, filled)
+	pager, began := &localPager{set: source, board: board, fill: board.BeginFill()}, time.Now()
+	fillErr := Fill(state, pager)
 	if _, replayErr := board.Replay(); errors.Join(err, fillErr, replayErr) != nil || board.Phase() != Exact {
 		t.Fatal(board.Phase(), err, fillErr, replayErr)
 	}
@@ -107,6 +116,7 @@ func TestTurnsServeOneFillerOfAKey(t *testing.T) {
 	}{
 		{"a", "1", 0, true}, {"a", "2", 0, false}, {"b", "2", 0, true}, {"a", Auditor, 0, true},
 		{"a", "1", turnSilence - 1, true}, {"a", "2", turnSilence, false}, {"a", "2", 2 * turnSilence, true}, {"a", "1", 2 * turnSilence, false},
+		{"a", Farewell("1"), 2 * turnSilence, false}, {"a", "1", 2 * turnSilence, false}, {"a", Farewell("2"), 2 * turnSilence, false}, {"a", "1", 2 * turnSilence, true},
 	} {
 		parsed, err := command.Parse([][]byte{[]byte("zpage"), []byte(step.key), nil, nil, []byte(step.filler), []byte("1"), []byte("1")})
 		if err != nil || turns.Admits(&parsed, step.at) != step.admitted {

@@ -14,8 +14,8 @@ func setBytes(s changes.State) int64 { return s.NameBytes + s.Members*memberByte
 // RingBytes bounds a Follower's ring.
 func RingBytes(s changes.State) int { return max(changes.LimitFor(setBytes(s)), leastBytes) }
 
-// mostBacklog is about a quarter as many changes as the set has members. A fill reads a member in a tenth of the time that a change takes.
-func mostBacklog(s changes.State) int64 { return max(setBytes(s)/8, 8*leastBytes) }
+// mostBacklog is how far a board that is being filled waits for its pages. A source that is further behind is of no use to it.
+func mostBacklog(s changes.State) int64 { return min(max(setBytes(s)/8, 8*leastBytes), 32*leastBytes) }
 
 // FillBytes bounds the memory of a Board while it is filled.
 func FillBytes(s changes.State) int64 { return setBytes(s) + mostBacklog(s) }

@@ -238,10 +238,8 @@ func (w *world) tend(h *holder) {
 	case h.board.WantsFill():
 		number, state := h.board.BeginFill(), h.board.State()
 		h.fill, h.stopFill = iter.Pull(func(yield func(struct{}) bool) {
-			filled, err := Fill(state, &simulatedPager{world: w, yield: yield})
-			if yield(struct{}{}) {
+			if err := Fill(state, &simulatedPager{world: w, yield: yield, holder: h, fill: number}); !errors.Is(err, ErrFillEnded) {
 				w.fault = errors.Join(w.fault, err)
-				h.board.EndFill(number, filled)
 			}
 		})
 	case h.board.Phase() == Exact:
@@ -257,21 +255,61 @@ func (w *world) tend(h *holder) {
 	}
 }
 
+// A simulatedPager takes each page from the key or from any holder, in whatever phase that is.
 type simulatedPager struct {
-	world *world
-	yield func(struct{}) bool
-	asked []changes.PageRequest
+	*world
+	yield  func(struct{}) bool
+	holder *holder
+	fill   FillNumber
+	source *holder
+	pages  []changes.Page
 }
 
-func (p *simulatedPager) Ask(request changes.PageRequest) { p.asked = append(p.asked, request) }
+func (p *simulatedPager) Ask(request changes.PageRequest) {
+	if p.chance(8) {
+		p.changeSource()
+	}
+	page := p.key.page(request)
+	if p.source != nil {
+		var err error
+		page, err = p.source.board.Page(nil, p.key.shorten(request))
+		p.fault = errors.Join(p.fault, err)
+	}
+	p.pages = append(p.pages, page)
+}
+
+func (p *simulatedPager) changeSource() {
+	if p.source = &p.holders[p.random.IntN(len(p.holders))]; p.source == p.holder {
+		p.source = nil
+	}
+}
 
 func (p *simulatedPager) Take() (changes.Page, error) {
 	if !p.yield(struct{}{}) {
-		return changes.Page{}, errors.New("the simulation has ended")
+		return changes.Page{}, ErrFillEnded
 	}
-	asked := p.asked[0]
-	p.asked = p.asked[1:]
-	return p.world.key.page(asked), nil
+	page := p.pages[0]
+	p.pages = p.pages[1:]
+	return page, nil
+}
+
+func (p *simulatedPager) Load(page changes.Page, through changes.Bound) Verdict {
+	for {
+		verdict, err := p.holder.board.Load(p.fill, page, through)
+		if p.note(err); verdict == Loaded && p.source != nil && p.source.board.Phase() == Filling {
+			p.seen["a page from a board that is being filled"]++
+		}
+		if verdict != Early || p.chance(20) || !p.yield(struct{}{}) {
+			return verdict
+		}
+	}
+}
+
+func (p *simulatedPager) Ahead() int { return 1 + p.random.IntN(8) }
+
+func (p *simulatedPager) Pause() error {
+	p.changeSource()
+	return nil
 }
 
 // calm ends all faults. Every holder must then answer reads again, while the key goes on changing.
@@ -339,7 +377,10 @@ var breakages = []string{
 	"F7 a cursor that the ring lacks takes the next",
 	"F7 a board goes on after a gap",
 	"F8 changes during a fill are dropped",
-	"F8 the versions of pages are not checked",
+	"F8 a page is taken before the changes up to it",
+	"F8 a page is taken behind later changes",
+	"F8 a change beyond the pages so far is kept",
+	"F8 a board gives out a page that it has only in part",
 	"F9 a write passes a read without a mark",
 	"F9 a mark covers reads whose writes are behind it",
 	"F9 a mark's reads see later changes",

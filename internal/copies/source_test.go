@@ -116,7 +116,12 @@ func (s *source) pull(cursor changes.Cursor) changes.Pull {
 	return changes.Pull{Kind: changes.Whole, From: cursor.Version, Latest: present.Version, State: present, List: s.page(changes.PageRequest{Count: wholeMembers, Step: 1}).List}
 }
 
-// page cuts each page short at a few members, and samples more of them than it is asked to.
+// shorten cuts each page short at a few members, and samples more of them than it is asked to.
+func (s *source) shorten(asked changes.PageRequest) changes.PageRequest {
+	asked.Count, asked.Step = min(asked.Count, 3+s.random.IntN(12)), min(asked.Step, 7)
+	return asked
+}
+
 func (s *source) page(asked changes.PageRequest) changes.Page {
 	set := zset.NewSortedSet()
 	for _, name := range names {
@@ -124,8 +129,7 @@ func (s *source) page(asked changes.PageRequest) changes.Page {
 			set.Set([]byte(name), score)
 		}
 	}
-	asked.Count, asked.Step = min(asked.Count, 3+s.random.IntN(12)), min(asked.Step, 7)
-	page, err := changes.PageOf(set, nil, asked)
+	page, err := changes.PageOf(set, nil, s.shorten(asked))
 	if err != nil {
 		panic(err)
 	}

@@ -1,7 +1,10 @@
 package copies
 
 import (
+	"bytes"
+	"fmt"
 	"maps"
+	"strconv"
 	"sync"
 	"time"
 
@@ -12,8 +15,9 @@ import (
 const ErrBusy command.Error = "BUSY another copy of this key is being filled from here; ask elsewhere, or later"
 
 const (
-	// turnSilence ends the turn of a filler that has finished, or has gone.
-	turnSilence = 500 * time.Millisecond
+	// turnSilence ends the turn of a filler that has gone without a Farewell. It outlasts a hitch, since a turn that is lost breaks a chain.
+	turnSilence = 2 * time.Second
+	farewell    = "."
 	// mostTurns bounds the keys that a process gives out at once.
 	mostTurns = 16
 )
@@ -33,6 +37,24 @@ type turn struct {
 // Auditor is the filler of a lone page, which needs no turn.
 const Auditor = "0"
 
+// FillerName names a filler that can use a board in any phase, if that has some number of members. Any other name asks for an exact one.
+func FillerName(random uint64, members int64) string {
+	return fmt.Sprintf("%x:%x", uint32(random), members)
+}
+
+// Farewell returns the name with which a filler ends its turn. That request is refused.
+func Farewell(filler string) string { return filler + farewell }
+
+// IsFarewell reports whether a name is such a one.
+func IsFarewell(filler []byte) bool { return bytes.HasSuffix(filler, []byte(farewell)) }
+
+// MembersWanted returns the number in such a name.
+func MembersWanted(filler []byte) (members int64, isNamed bool) {
+	_, number, _ := bytes.Cut(filler, []byte(":"))
+	members, err := strconv.ParseInt(string(number), 16, 64)
+	return members, err == nil
+}
+
 // Admits reports whether a command may run. Only ZPAGE may not.
 func (t *Turns) Admits(parsed *command.Command, now time.Duration) bool {
 	if parsed.Spec != command.ZPage || string(parsed.Args[4]) == Auditor {
@@ -43,6 +65,12 @@ func (t *Turns) Admits(parsed *command.Command, now time.Duration) bool {
 	maps.DeleteFunc(t.byKey, func(_ string, held *turn) bool { return now-held.heardAt >= turnSilence })
 	const longestFiller = 32
 	filler, held := parsed.Args[4][:min(len(parsed.Args[4]), longestFiller)], t.byKey[string(parsed.Key)]
+	if IsFarewell(parsed.Args[4]) {
+		if held != nil && Farewell(held.filler) == string(filler) {
+			delete(t.byKey, string(parsed.Key))
+		}
+		return false
+	}
 	if held == nil && len(t.byKey) < mostTurns {
 		if t.byKey == nil {
 			t.byKey = map[string]*turn{}

@@ -2,6 +2,7 @@ package changes
 
 import (
 	"bytes"
+	"strconv"
 
 	"lanternfall.example/tallow/internal/base/wire"
 	"lanternfall.example/tallow/internal/data/zset"
@@ -49,10 +50,17 @@ type PageRequest struct {
 	Count, Step    int
 }
 
+// ParsePageRequest reads those arguments of ZPAGE.
+func ParsePageRequest(after, through, count, step []byte) (_ PageRequest, ok bool) {
+	c, badCount := strconv.ParseInt(string(count), 10, 32)
+	s, badStep := strconv.ParseInt(string(step), 10, 32)
+	return PageRequest{Bound(after), Bound(through), int(c), int(s)}, badCount == nil && badStep == nil && c > 0 && s > 0
+}
+
 // A Page is the reply to ZPAGE: members in ascending order, as they were at some version.
 type Page struct {
 	Version Version
-	// IsCut says that it ends with its last member, before the bound.
+	// IsCut says that it ends with its last member, before the bound. Only a copy that is still being filled may have none to give.
 	IsCut bool
 	List  List
 	// Work is about the microseconds that it took to make. It does not travel.
@@ -105,7 +113,7 @@ func (p *Page) AppendHead(dst []byte) []byte {
 func ParsePage(encoded []byte) (Page, error) {
 	var fields [2]uint64
 	list, ok := wire.CutUints(encoded, fields[:])
-	if !ok || fields[1] != 0 && len(list) == 0 {
+	if !ok {
 		return Page{}, wire.ErrMalformed
 	}
 	return Page{Version: fields[0], IsCut: fields[1] != 0, List: list}, nil

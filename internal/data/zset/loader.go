@@ -2,11 +2,12 @@ package zset
 
 import (
 	"errors"
+	"slices"
 
 	"lanternfall.example/tallow/internal/base/hashindex"
 )
 
-// PrefetchBatch is the most that PrefetchScores and Loader.Add take.
+// PrefetchBatch is the most that PrefetchScores takes.
 const PrefetchBatch = prefetchBatch
 
 // PrefetchScores is Prefetch for a set that is not shared, where each Amount is the member's new score.
@@ -23,70 +24,93 @@ func (s *SortedSet) CountThrough(member []byte, score float64) int {
 	return s.ordered().countBefore(next)
 }
 
-// ErrUnordered reports that a Loader's members did not ascend.
+// AppendBatch members fill whole leaves of the usual size.
+const AppendBatch = 4 * (leafCapacity * builtFill / 100)
+
+// ErrUnordered reports that Append was given a member that the set has, or one that does not come last.
 var ErrUnordered = errors.New("a sorted set's members are out of order")
 
-// A Loader makes a set of members that come in order. Unlike Build it sorts nothing, and misses the cache only in the table.
-type Loader struct {
-	set     *indexed
-	limits  *Limits
-	entries []entry // of the next leaf
-	links   []link
-	last    key
-	// NameBytes adds up the names that have been kept.
-	NameBytes int64
+// NewForAppends returns an empty set that is about to get some number of members by Append.
+func (l *Limits) NewForAppends(count int) *SortedSet {
+	set := l.NewSortedSet()
+	if count > l.PackedMembers {
+		x := newIndexed(l)
+		x.table, set.form = hashindex.New(l.SegmentMembers, count*builtFill/100), x
+	}
+	return set
 }
 
-// NewLoader returns a Loader for about count members.
-func (l *Limits) NewLoader(count int) *Loader {
-	x := &indexed{table: hashindex.New(l.SegmentMembers, count*builtFill/100)}
-	x.tree = tree{names: &x.names, limits: l}
-	return &Loader{set: x, limits: l}
-}
-
-// Add takes members, with their Amounts as scores. Of one that comes twice, as when its source has changed meanwhile, it keeps the first.
-func (l *Loader) Add(batch []Increment) error {
-	x := l.set
-	var hashes [prefetchBatch]uint32
-	for i := range batch {
-		hashes[i] = HashName(batch[i].Member)
+// Append adds members that ascend from the set's last, with their Amounts as scores. Unlike Build it sorts nothing, and misses
+// the cache only in the table. The set must not be shared or have views, and is of no use after an error.
+func (s *SortedSet) Append(members []Increment) error {
+	var last key
+	if s.Len() > 0 {
+		last.name, last.score = s.At(s.Len() - 1)
 	}
-	for _, hash := range hashes[:len(batch)] {
-		x.table.Prefetch(hash)
-	}
-	for i, m := range batch {
-		next := key{canonical(m.Amount), m.Member}
-		if x.len() > 0 && !l.last.before(next) {
+	for i, m := range members {
+		next := key{m.Amount, m.Member}
+		if i+s.Len() > 0 && !last.before(next) {
 			return ErrUnordered
 		}
-		if _, repeated := x.find(hashes[i], m.Member); repeated {
+		last = next
+	}
+	for some := range slices.Chunk(members, builtEntries(s.limits.LeafEntries)) {
+		if x, large := s.form.(*indexed); large {
+			if !x.appendLeaf(some) {
+				return ErrUnordered
+			}
 			continue
 		}
-		r := x.names.add(m.Member)
-		x.table.Insert(tableEntry(hashes[i], r))
-		l.last, l.NameBytes = key{next.score, x.names.name(r)}, l.NameBytes+int64(len(m.Member))
-		if l.entries = append(l.entries, entry{score: next.score, ref: r}); len(l.entries) == builtEntries(l.limits.LeafEntries) {
-			l.endLeaf()
+		for _, m := range some {
+			if _, existed := s.Set(m.Member, m.Amount); existed {
+				return ErrUnordered
+			}
 		}
 	}
 	return nil
 }
 
-func (l *Loader) endLeaf() {
-	t := &l.set.tree
-	filled := t.slabs.push()
-	filled.fill(l.entries, t.names)
-	l.links, t.length, l.entries = append(l.links, t.leafSummary(filled)), t.length+len(l.entries), l.entries[:0]
+// appendLeaf reports whether all the members are new.
+func (x *indexed) appendLeaf(members []Increment) bool {
+	var hashes [leafCapacity]uint32
+	for i := range members {
+		hashes[i] = HashName(members[i].Member)
+	}
+	for _, hash := range hashes[:len(members)] {
+		x.table.Prefetch(hash)
+	}
+	var entries [leafCapacity]entry
+	for i, m := range members {
+		if _, repeated := x.find(hashes[i], m.Member); repeated {
+			return false
+		}
+		entries[i] = entry{score: canonical(m.Amount), ref: x.add(hashes[i], m.Member)}
+	}
+	l := x.tree.emptyLastLeaf()
+	l.fill(entries[:len(members)], &x.names)
+	x.tree.changed(place{l, 0}, len(members))
+	return true
 }
 
-// Finish returns the set, and ends the Loader.
-func (l *Loader) Finish() *SortedSet {
-	if l.set.len() == 0 {
-		return l.limits.NewSortedSet()
+// emptyLastLeaf adds one, unless the tree is empty and so has one.
+func (t *tree) emptyLastLeaf() *leaf {
+	b := t.lastBranch()
+	if t.length == 0 {
+		return t.leaf(b.children[0])
 	}
-	if len(l.entries) > 0 {
-		l.endLeaf()
+	if b.size == t.limits.BranchChildren {
+		t.splitBranch(b, builtEntries(b.size))
+		b = t.lastBranch()
 	}
-	l.set.tree.buildBranches(l.links)
-	return l.limits.setOf(l.set)
+	l := t.slabs.push()
+	t.adopt(b, b.size, link{child: l.id})
+	return l
+}
+
+func (t *tree) lastBranch() *branch {
+	b := t.root
+	for b.height > 1 {
+		b = t.branch(b.children[b.size-1])
+	}
+	return b
 }

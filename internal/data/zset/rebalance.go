@@ -19,7 +19,7 @@ func (t *tree) relieve(l *leaf) {
 	case count*t.limits.LeafEntries-entriesUnder(parent, from, count) >= worthSharing:
 		t.spread(parent, from, count, count)
 	case parent.size == t.limits.BranchChildren:
-		t.splitBranch(parent)
+		t.splitBranch(parent, parent.size/2)
 	default:
 		t.spread(parent, from, count, count+1)
 	}
@@ -91,15 +91,16 @@ func (t *tree) moveLinks(source *branch, from int, target *branch) {
 	source.size = from
 }
 
-func (t *tree) splitBranch(b *branch) {
+// splitBranch leaves some links in a full branch, and as many in each full one above it.
+func (t *tree) splitBranch(b *branch, kept int) {
 	if b == t.root {
 		t.root = t.newBranch(b.height + 1)
 		t.adopt(t.root, 0, b.summary())
 	} else if parent := t.branch(b.parent); parent.size == t.limits.BranchChildren {
-		t.splitBranch(parent)
+		t.splitBranch(parent, kept)
 	}
 	right := t.newBranch(b.height)
-	t.moveLinks(b, b.size/2, right)
+	t.moveLinks(b, kept, right)
 	parent := t.branch(b.parent)
 	i := parent.indexOf(b.id)
 	parent.setLink(i, b.summary())

@@ -154,29 +154,36 @@ func TestBuilderMatchesModel(t *testing.T) {
 	})
 }
 
-func TestLoaderMatchesModel(t *testing.T) {
+func TestAppendMatchesModel(t *testing.T) {
 	forEachForm(t, func(t *testing.T, limits *Limits, random *source) {
 		for _, size := range []int{0, 1, 2, 24, 25, 128, 129, 700} {
-			var m model
+			var m, rest model
 			for _, n := range random.Perm(size) {
-				m = append(m, pair{random.style(n), random.score()})
+				rest = append(rest, pair{random.style(n), random.score()})
 			}
-			slices.SortFunc(m, comparePairs)
-			loader := limits.NewLoader(size)
-			for i, p := range m {
-				equal(t, "Add", loader.Add([]Increment{{[]byte(p.name), p.score}}), nil)
-				if i > 0 && m[0].score < p.score && m[0].name > p.name { // it has moved up meanwhile
-					equal(t, "a repeat", loader.Add([]Increment{{[]byte(m[0].name), p.score}}), nil)
+			slices.SortFunc(rest, comparePairs)
+			set := limits.NewForAppends(size)
+			for len(rest) > 0 {
+				var some []Increment
+				for range min(1+random.IntN(70), len(rest)) {
+					some, m, rest = append(some, Increment{[]byte(rest[0].name), rest[0].score}), append(m, rest[0]), rest[1:]
 				}
-				equal(t, "a step back", loader.Add([]Increment{{[]byte(m[0].name), m[0].score}}), ErrUnordered)
+				equal(t, "Append", set.Append(some), nil)
+				equal(t, "a step back", set.Append(some[len(some)-1:]), ErrUnordered)
+				for left := random.IntN(40) * random.IntN(2); left > 0 && len(m) > 0; left-- {
+					at := random.IntN(len(m))
+					set.Remove([]byte(m[at].name))
+					m = slices.Delete(m, at, at+1)
+				}
+				checkWhole(t, set, m)
 			}
-			set := loader.Finish()
-			checkWhole(t, set, m)
 			for range 200 {
 				mutate(t, set, &m, random, 40)
 			}
 			checkWhole(t, set, m)
 		}
+		set := limits.NewForAppends(700)
+		equal(t, "a repeat", set.Append([]Increment{{[]byte("a"), 1}, {[]byte("a"), 2}}), ErrUnordered)
 	})
 }
 

@@ -50,7 +50,7 @@ func (c *copier) info() session.Section {
 		state := status.Phase.String()
 		if status.Phase == copies.Exact && !status.Ready {
 			state = "stalled"
-		} else if status.Phase == copies.Empty && status.Members > 0 && status.Obstacle == nil && !status.RingOnly {
+		} else if status.Phase <= copies.Filling && status.Loaded == 0 && status.Members > 0 && status.Obstacle == nil && !status.RingOnly {
 			state = "queued" // for a source's turn
 		}
 		line := fmt.Sprintf("key=%q,state=%s,members=%d,bytes=%d,source=%s", status.Key, state, status.Members, status.Bytes, cmp.Or(status.Source, "primary"))

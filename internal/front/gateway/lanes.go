@@ -50,6 +50,12 @@ type handedBack struct {
 	err error
 }
 
+// A feeding is what another copy asks of this one. It is zero for any other command.
+type feeding struct {
+	pull *changes.Cursor
+	page *changes.PageRequest
+}
+
 func wayOf(c *keeper.Copy) pipeline.Way { return pipeline.Way(2 * c.Number) }
 
 func (h *handler) laneAt(c *keeper.Copy) *lane {
@@ -68,22 +74,30 @@ func (h *handler) runAtCopy(op *conn.Call, parsed *command.Command, slot cluster
 	if parsed.Spec == zincrby {
 		return h.updateAtCopy(op, parsed, slot)
 	}
-	held := h.gateway.copies.Find(parsed)
-	if parsed.Spec == command.ZPage && string(parsed.Args[4]) != copies.Auditor && (held == nil || !h.gateway.copies.turns.Admits(parsed, h.conn.Now())) {
-		op.Refuse(copies.ErrBusy.Error()) // a backup has more time for a fill than the primary
-		return true
+	held, asked := h.gateway.copies.Find(parsed), feeding{}
+	if parsed.Spec == command.ZPage && string(parsed.Args[4]) != copies.Auditor {
+		members, isNamed := copies.MembersWanted(parsed.Args[4])
+		if page, ok := changes.ParsePageRequest(parsed.Args[2], parsed.Args[3], parsed.Args[5], parsed.Args[6]); ok && isNamed && parsed.SuitsCopy() {
+			held, asked.page = h.gateway.copies.FindSource(parsed.Key, members), new(page)
+		}
+		if held == nil && !copies.IsFarewell(parsed.Args[4]) || !h.gateway.copies.turns.Admits(parsed, h.conn.Now()) {
+			op.Refuse(copies.ErrBusy.Error()) // a backup has more time for a fill than the primary
+			return true
+		}
 	}
 	if held == nil {
 		return false
 	}
 	l, way, kind := h.laneAt(held), wayOf(held), copies.UnsureRead
-	var pull *changes.Cursor
 	if parsed.Spec == command.ZChanges {
 		cursor, err := changes.ParseCursor(parsed.Args[2], parsed.Args[3])
 		if err != nil {
 			return false
 		}
-		pull, way = &cursor, way+1 // another goroutine answers those
+		asked.pull = new(cursor)
+	}
+	if asked != (feeding{}) {
+		way++ // those keep no order with other reads
 	} else if parsed.Spec.Is(command.Brief) || op.PageBytes > 0 {
 		kind = copies.SureRead
 	}
@@ -92,12 +106,12 @@ func (h *handler) runAtCopy(op *conn.Call, parsed *command.Command, slot cluster
 		h.gateway.copies.NoteBypassed()
 		return false
 	}
-	if pull == nil && op.MustShed(slot, func(clustermap.Slot) bool { return false }) { // a full partition is no obstacle
+	if asked.pull == nil && op.MustShed(slot, func(clustermap.Slot) bool { return false }) { // a full partition is no obstacle
 		op.Shed()
 		return true
 	}
 	if op.Admit(slot, slot.Partition(count)) == command.NotRefused {
-		l.start(op, parsed, kind, pull)
+		l.start(op, parsed, kind, asked)
 	}
 	return true
 }
@@ -113,19 +127,19 @@ func (h *handler) updateAtCopy(op *conn.Call, parsed *command.Command, slot clus
 		return false
 	}
 	if !h.shed(op, slot, true) && op.Admit(slot, partition) == command.NotRefused {
-		l.start(op, parsed, copies.Write, nil)
+		l.start(op, parsed, copies.Write, feeding{})
 	}
 	return true
 }
 
-func (l *lane) start(op *conn.Call, parsed *command.Command, kind copies.Kind, pull *changes.Cursor) {
+func (l *lane) start(op *conn.Call, parsed *command.Command, kind copies.Kind, asked feeding) {
 	op.Payload = parsed.AppendPayload(op.Payload)
 	if kind == copies.SureRead { // an update may pass it, so its reply must need no memory even if it is relayed
 		op.PageBytes = 0
 		op.Assure()
 	}
 	if op.Start(len(op.Payload), kind == copies.Write); op.Pass(kind == copies.SureRead) {
-		l.submit(op, kind, pull)
+		l.submit(op, kind, asked)
 		return
 	}
 	l.waiting++
@@ -133,14 +147,14 @@ func (l *lane) start(op *conn.Call, parsed *command.Command, kind copies.Kind, p
 		if l.waiting--; refusal != nil {
 			l.handler.relay(op).Receive(nil, refusal)
 		} else {
-			l.submit(op, kind, pull)
+			l.submit(op, kind, asked)
 		}
 	}
 }
 
-func (l *lane) submit(op *conn.Call, kind copies.Kind, pull *changes.Cursor) {
+func (l *lane) submit(op *conn.Call, kind copies.Kind, asked feeding) {
 	seat, isTaken := l.Enter(kind)
-	submitted := keeper.Command{Request: &op.Request, Client: l, Seat: seat, Pull: pull}
+	submitted := keeper.Command{Request: &op.Request, Client: l, Seat: seat, Pull: asked.pull, Page: asked.page}
 	if kind == copies.Write { // it counts as under way, or an overload would go unseen
 		submitted.Sender, submitted.Note = l.handler.conn.Session().Sender(), l.handler.relay(op)
 	}

@@ -10,8 +10,10 @@ import (
 
 	"lanternfall.example/tallow/internal/base/stages"
 	"lanternfall.example/tallow/internal/copies"
+	"lanternfall.example/tallow/internal/data/changes"
 	"lanternfall.example/tallow/internal/exec/engine"
 	"lanternfall.example/tallow/internal/proto/call"
+	"lanternfall.example/tallow/internal/proto/resp"
 )
 
 // reviewInterval is how often the applier looks for reads that have waited too long, and at its memory.
@@ -25,6 +27,7 @@ type applier struct {
 	name     []byte
 	spare    []batch
 	answered []*call.Request
+	list     changes.List
 }
 
 func (c *Copy) apply() {
@@ -62,9 +65,10 @@ func (c *Copy) onApplier(task func(*applier)) {
 
 func (a *applier) takeQueue() {
 	a.mutex.Lock()
-	batches := a.queue
-	a.queue, a.queuedBytes = a.spare, 0
+	batches, pages := a.queue, a.pages
+	a.queue, a.queuedBytes, a.pages = a.spare, 0, nil
 	a.mutex.Unlock()
+	defer a.givePages(pages)
 	setbacks := 0
 	for _, b := range batches {
 		a.take(b)
@@ -114,6 +118,28 @@ func (a *applier) answer(reads []Command) {
 	a.finish()
 }
 
+func (a *applier) givePages(reads []Command) {
+	for _, read := range reads {
+		page, err := a.board.Page(a.list, *read.Page)
+		if err != nil || read.Client.IsDiverted(read.Seat) {
+			a.handBack(read)
+			continue
+		}
+		var room [64]byte
+		a.list = page.List
+		a.keeper.answerWith(read, page.AppendHead(room[:0]), page.List)
+	}
+}
+
+// answerWith answers another copy with a head and a list, as one string.
+func (k *Keeper) answerWith(read Command, head []byte, list changes.List) {
+	reply := &read.Request.Reply
+	reply.Body = append(append(resp.StartBulk(reply.Body, len(head)+len(list)), head...), list...)
+	read.Request.Outcome = call.Done
+	read.Client.Answered(read)
+	k.config.Finish([]*call.Request{read.Request})
+}
+
 // finish returns a batch of reads at once, so that those of one connection share a packet.
 func (a *applier) finish() {
 	if len(a.answered) > 0 {
@@ -138,6 +164,7 @@ func (a *applier) note(err error) {
 		a.keeper.config.Logger.Info("a copy must be filled again", "key", a.Key, "reason", err)
 	}
 	a.isSure.Store(a.board.IsSure())
+	a.members.Store(a.board.Members())
 	if phase := a.board.Phase(); phase != a.currentPhase() {
 		a.phase.Store(uint32(phase))
 		if phase == copies.Exact {

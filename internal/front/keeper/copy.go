@@ -42,6 +42,8 @@ type Command struct {
 	Note   any
 	// Pull is set if it is ZCHANGES.
 	Pull *changes.Cursor
+	// Page is set if it is a ZPAGE for which FindSource has returned the copy.
+	Page *changes.PageRequest
 }
 
 type batch = copies.Batch[Command]
@@ -62,7 +64,7 @@ type Copy struct {
 	// isFollowing says that pulls are getting through. The applier sets the others.
 	isFollowing, hasBeenExact, isSure atomic.Bool
 	phase                             atomic.Uint32
-	charged                           atomic.Int64
+	charged, members                  atomic.Int64
 	noRoom                            atomic.Pointer[error]
 
 	wakeApplier chan struct{}
@@ -77,6 +79,8 @@ type Copy struct {
 	queue       []batch
 	queuedBytes int
 	isClosed    bool
+	// pages has the requests of another copy's fill. They wait for no pull, since each page says its version.
+	pages []Command
 	// obstacle is why pulls don't help, if that will last.
 	obstacle error
 }
@@ -111,6 +115,9 @@ func (c *Copy) Submit(command Command) {
 		command.Client.HandBack(command)
 	case isWrite:
 		c.write(command, now)
+	case command.Page != nil:
+		c.pages = append(c.pages, command)
+		wake(c.wakeApplier)
 	default:
 		command.Request.Trace.Enter(stages.Confirm)
 		c.follower.Arrive(command, command.Client.Place(), !c.hasLeft.Load(), now)

@@ -23,6 +23,7 @@ import (
 
 	"lanternfall.example/tallow/internal/base/sleep"
 	"lanternfall.example/tallow/internal/client/driver"
+	"lanternfall.example/tallow/internal/copies"
 	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 )
@@ -48,7 +49,7 @@ type Config struct {
 	Memory func() int64
 	// Source is the Wish.Source of the keys that are found hot.
 	Source string
-	// Peers, if set, returns the addresses of others who may have a copy of a key. Any that is ready can fill this one, so their number doubles with each fill.
+	// Peers, if set, returns the addresses of others who may have a copy of a key. Any that has more members so far can fill this one, so they form chains.
 	Peers func(key string) []string
 	// Finish takes back reads that have been answered. It must not keep the slice, or wait.
 	Finish func([]*call.Request)
@@ -164,6 +165,14 @@ func (k *Keeper) Find(parsed *command.Command) *Copy {
 		k.sample(parsed.Key)
 	}
 	if c := k.all()[string(parsed.Key)]; c != nil && c.serves(parsed.Spec == command.ZChanges) {
+		return c
+	}
+	return nil
+}
+
+// FindSource returns the copy of a key, in whatever phase, if it has some number of members or else all. Otherwise it returns nil.
+func (k *Keeper) FindSource(key []byte, members int64) *Copy {
+	if c := k.all()[string(key)]; c != nil && (c.currentPhase() >= copies.Replaying || c.members.Load() >= max(members, 1)) {
 		return c
 	}
 	return nil

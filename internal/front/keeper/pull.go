@@ -15,7 +15,6 @@ import (
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/copies"
 	"lanternfall.example/tallow/internal/data/changes"
-	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/command"
 	"lanternfall.example/tallow/internal/proto/resp"
 )
@@ -250,12 +249,9 @@ func (c *Copy) fail(ticket changes.Ticket, err error, now time.Duration) {
 
 // answerPull follows F6. Such a pull needs no members, so it doesn't wait for the applier.
 func (c *Copy) answerPull(read Command) {
-	pull, reply := c.follower.Answer(c.scratch, *read.Pull), &read.Request.Reply
+	pull := c.follower.Answer(c.scratch, *read.Pull)
 	var room [64]byte
-	head := pull.AppendHead(room[:0])
-	reply.Body, c.scratch = append(append(resp.StartBulk(reply.Body, len(head)+len(pull.List)), head...), pull.List...), pull.List
+	c.scratch = pull.List
 	c.keeper.counts.servedPulls.Add(1)
-	read.Request.Outcome = call.Done
-	read.Client.Answered(read)
-	c.keeper.config.Finish([]*call.Request{read.Request})
+	c.keeper.answerWith(read, pull.AppendHead(room[:0]), pull.List)
 }

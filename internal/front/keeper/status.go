@@ -16,6 +16,8 @@ type Status struct {
 	// Obstacle, if set, is why waiting won't make it ready.
 	Obstacle       error
 	Members, Bytes int64
+	// Loaded is how many of the Members it has.
+	Loaded int64
 }
 
 func (c *Copy) status() Status {
@@ -28,7 +30,7 @@ func (c *Copy) status() Status {
 	}
 	return Status{
 		Key: c.Key, Wish: wish, Phase: c.currentPhase(), Ready: ready, HasBeenReady: ready || c.hasBeenExact.Load(), Obstacle: obstacle,
-		Members: c.follower.State().Members, Bytes: c.charged.Load(),
+		Members: c.follower.State().Members, Bytes: c.charged.Load(), Loaded: c.members.Load(),
 	}
 }
 

@@ -2,7 +2,6 @@ package keeper
 
 import (
 	"math/rand/v2"
-	"strconv"
 	"time"
 
 	"lanternfall.example/tallow/internal/base/sleep"
@@ -47,40 +46,31 @@ func (a *applier) hasRoomToFill() bool {
 }
 
 func (t *tender) fill() {
-	var wanted bool
-	if t.onApplier(func(a *applier) { wanted = a.hasRoomToFill() }); !wanted {
-		return
-	}
-	pages := &pager{copy: t.Copy, filler: strconv.FormatUint(rand.Uint64()|1, 10), phase: copies.Empty}
-	defer pages.close()
-	if pages.connect() != nil { // before the changes begin to pile up
-		return
-	}
-	var number copies.FillNumber
-	var state changes.State
+	pages := &pager{copy: t.Copy}
 	t.onApplier(func(a *applier) {
 		if a.hasRoomToFill() {
-			number, state = a.board.BeginFill(), a.board.State()
+			pages.fill, pages.state = a.board.BeginFill(), a.board.State()
 		}
 	})
-	if state.Members == 0 {
+	if pages.state.Members == 0 {
 		return
 	}
-	t.keeper.counts.fills.Add(1)
-	began, from := t.keeper.now(), pages.link.address
-	pages.phase = copies.Filling
-	filled, err := copies.Fill(state, pages)
+	defer pages.close()
+	err := pages.connect()
+	began := t.keeper.now()
+	if err == nil {
+		t.keeper.counts.fills.Add(1)
+		err = copies.Fill(pages.state, pages)
+	}
 	t.onApplier(func(a *applier) {
-		if err == nil {
-			a.board.EndFill(number, filled)
-		} else if a.board.Phase() == copies.Filling {
+		if a.board.Phase() == copies.Filling {
 			a.board.Clear()
 			a.note(err)
 		}
 	})
 	took := t.keeper.now() - began
 	if t.fillAt = began + 3*took; err == nil {
-		t.keeper.config.Logger.Info("copied a sorted set", "key", t.Key, "members", state.Members, "from", from, "took", took.Round(time.Millisecond))
+		t.keeper.config.Logger.Info("copied a sorted set", "key", t.Key, "members", pages.state.Members, "from", pages.sources, "took", took.Round(time.Millisecond))
 	}
 }
 
