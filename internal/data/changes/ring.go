@@ -45,8 +45,8 @@ type chunk struct {
 }
 
 // LimitFor returns the Limit for a set that takes some memory. Beyond it, a new fill would hardly take longer than the changes.
-// The highest is 6 s of a board that takes 200,000 updates a second.
-func LimitFor(setBytes int64) int { return int(min(setBytes/8, 32<<20)) }
+// The highest is 50 s of a board that takes 100,000 updates a second.
+func LimitFor(setBytes int64) int { return int(min(setBytes/8, 128<<20)) }
 
 // Head returns the version that the last changes have made.
 func (r *Ring) Head() Version { return r.head }

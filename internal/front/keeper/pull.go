@@ -37,6 +37,9 @@ type puller struct {
 	// outbox has what is to be sent. isSending says that some goroutine is doing so. Only one may, so that all keeps its order.
 	outbox, spareOutbox []letter
 	isSending           bool
+	// presentAt is when a reply last had all the changes. A copy that has been behind for as long as a read would wait takes none.
+	// It keeps its members, and spends its time on catching up.
+	presentAt time.Duration
 	// timer fires at wakeAt, unless that is zero.
 	timer  *time.Timer
 	wakeAt time.Duration
@@ -211,6 +214,9 @@ var ErrNoSortedSet = errors.New("the key holds another type of value")
 func (c *Copy) receive(ticket changes.Ticket, pull *changes.Pull, now time.Duration) {
 	c.keeper.counts.pulls.Add(1)
 	c.keeper.counts.pulledBytes.Add(int64(len(pull.List)))
+	if pull.Kind != changes.Partial {
+		c.presentAt = now
+	}
 	work := c.follower.Receive(ticket, pull, now, c.work)
 	for i, b := range work {
 		work[i].Reads = slices.DeleteFunc(b.Reads, func(read Command) bool {
@@ -229,8 +235,9 @@ func (c *Copy) receive(ticket changes.Ticket, pull *changes.Pull, now time.Durat
 	if isSound := c.follower.IsSound(); !isSound {
 		c.isFollowing.Store(false)
 		c.obstacle = ErrNoSortedSet
-	} else if !c.isFollowing.Swap(true) {
+	} else {
 		c.obstacle = nil
+		c.isFollowing.Store(now-c.presentAt < copies.Patience)
 	}
 }
 
