@@ -21,7 +21,7 @@
 //	F5  With no exact copy, a read is relayed to the primary.
 //	F6  A copy's holder answers pulls from a ring of its own, under F1. So copies can form a tree, and by induction all are exact.
 //	F7  A ring knows only versions that the set has had, with no gap since. For any other cursor the copy is filled anew.
-//	F8  A new copy is exact once it has replayed the changes through the version of each of its pages.
+//	F8  A new copy takes a page only at the page's own version. So it has just the members that the set then had, up to some place.
 //	F9  An update passes its connection's unanswered reads only behind a mark that covers them, and they see just the state at that mark.
 //	F10 A primary refuses a mark that the copy might not be able to reach, and so the updates behind it (serve/marks.go).
 //
@@ -43,10 +43,14 @@
 //
 // # Filling
 //
-// The set goes on changing while it is copied. So the board notes its version and keeps all changes from then on, while [Fill] reads
-// the members in pages, each at whatever version its source has. Scores are absolute, so replaying all those changes mends every page.
-// A page at a version that the changes never pass is of another history or another value, and the fill starts again.
-// Pages come from a backup or from another copy, which serves one filler of a key at a time ([Turns]).
+// The set goes on changing while it is copied. [Fill] reads the members in order, in pages, each at whatever version its source has.
+// The board holds its changes back, and applies them up to each page's version before it takes that page. A change that moves
+// a member beyond the pages so far removes it, and a later page brings it again. A page at a version that the changes have
+// passed, or never pass, is asked for again.
+//
+// So a board that is being filled is an exact copy of the set's beginning, and can give out pages of that. Pages come from a backup
+// or from any other copy that is further, each of which serves one filler of a key at a time ([Turns]). Copies that begin together
+// thus form chains, and end together. A filler knows only its own source, and leaves one that fails, or is slow, for any other.
 //
 // # Checks
 //
@@ -60,9 +64,9 @@
 //   - A connection's ranks, scores, short pages and ZINCRBYs with request IDs keep their order without waiting for each other.
 //     Any other write waits for the reads before it, and those behind wait for it. So do all while scripts write to the board's
 //     slot, or if the copy pulls from another.
-//   - A copy is filled again if its key is replaced, if one command changes over 4 MiB of it, or if it falls behind by an eighth
-//     of the board's memory or 32 MiB of changes. Each replica keeps those latest changes of every sorted set above 1 MiB, within
-//     its --memory.
+//   - A copy that has been behind for 750 ms relays its reads until it has caught up. It is filled again if its key is replaced,
+//     if one command changes over 4 MiB of it, or if it falls behind by an eighth of the board's bytes or 128 MiB of changes.
+//     Each replica keeps those latest changes of every sorted set above 1 MiB, within its --memory.
 //   - An audit compares 5,000 members a second. The metrics that start with tallow_gateway_cop and tallow_edge_cop show that, and
 //     why a board has no copy.
 package copies

@@ -7,9 +7,11 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"lanternfall.example/tallow/internal/client/driver"
 	"lanternfall.example/tallow/internal/copies"
+	"lanternfall.example/tallow/internal/data/changes"
 	"lanternfall.example/tallow/internal/proto/call"
 )
 
@@ -59,6 +61,28 @@ func TestOnlyHotKeysAreCopiedAndOnlyWhileWarm(t *testing.T) {
 	expect("asked for")
 	k.Drop("asked for")
 	expect()
+}
+
+func TestACopyThatIsFarBehindTakesNoReadsUntilItHasCaughtUp(t *testing.T) {
+	k := cutOff(t)
+	k.Keep("board", Wish{})
+	c := k.all()["board"]
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, step := range []struct {
+		at          time.Duration
+		kind        changes.Kind
+		isFollowing bool
+	}{
+		{0, changes.Lost, true}, {copies.Patience - 1, changes.Partial, true}, {copies.Patience, changes.Partial, false},
+		{2 * copies.Patience, changes.Partial, false}, {3 * copies.Patience, changes.Present, true},
+	} {
+		cursor, _ := c.follower.Pull(step.at)
+		c.receive(cursor.Ticket, &changes.Pull{Kind: step.kind, From: cursor.Version, State: changes.State{Version: 1, Level: 1}}, step.at)
+		if c.isFollowing.Load() != step.isFollowing {
+			t.Errorf("%+v did not hold", step)
+		}
+	}
 }
 
 // A relayer fails a test for any read that a copy answers.

@@ -78,7 +78,6 @@ func (p *pager) Take() (changes.Page, error) {
 			p.asked = slices.Delete(p.asked, 0, 1)
 			return page, nil
 		}
-		p.copy.keeper.config.Logger.Info("XX lost", "e", err)
 		p.use(nil)
 	}
 	return changes.Page{}, errNoReplica
@@ -154,7 +153,6 @@ func (p *pager) review() {
 	select {
 	case found := <-p.better:
 		if p.better = nil; found != nil {
-			p.copy.keeper.config.Logger.Info("XX better")
 			p.use(found)
 		}
 	default:
