@@ -12,7 +12,9 @@ const (
 func setBytes(s changes.State) int64 { return s.NameBytes + s.Members*memberBytes }
 
 // RingBytes bounds a Follower's ring. It is shorter than a replica's, since most copies feed no other.
-func RingBytes(s changes.State) int { return min(max(changes.LimitFor(setBytes(s)), leastBytes), 32*leastBytes) }
+func RingBytes(s changes.State) int {
+	return min(max(changes.LimitFor(setBytes(s)), leastBytes), 32*leastBytes)
+}
 
 // mostBacklog is how far a board that is being filled waits for its pages. A source that is further behind is of no use to it.
 func mostBacklog(s changes.State) int64 { return min(max(setBytes(s)/8, 8*leastBytes), 32*leastBytes) }
