@@ -82,6 +82,8 @@ We infer that 100 connections are too few to be taken for a crowd at once, and t
 
 ## Not built: leaving an edge that is behind
 
+A slow edge now [rests](resting-edges.md), which needed no weights.
+
 | option | verdict |
 | --- | --- |
 | The edge sends some connections on by `MOVED` | A stock client then fetches the slots, and one with a host of its own is shown the same edge again. Every node would have to know of the move |

@@ -132,6 +132,8 @@ The excuse above rests on one log and a unit test, and its gain by itself was no
 
 ## The thresholds that came of it
 
+[A later change](starved-primaries.md) added a sixth sign, and made slight limps wait.
+
 Ten times a second each node measures itself, tells its peers, and compares itself with the median of its peers on other machines.
 
 | sign | stands out above | not counted |
