@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -224,7 +225,7 @@ func (e *edge) keepCopies(layout *clustermap.Map) map[string]keeper.Status {
 			e.use()
 			hasDuty = true
 		}
-		mayReturn := len(hot.Edges) < hot.Wanted && layout.PartitionOf(hot.Slot).Primary().Node != e.node.self.Node
+		mayReturn := e.hasPlaceAt(hot, layout.PartitionOf(hot.Slot))
 		for _, key := range hot.Keys {
 			if isListed {
 				e.listedAt[string(key)] = now
@@ -239,6 +240,12 @@ func (e *edge) keepCopies(layout *clustermap.Map) map[string]keeper.Status {
 	maps.DeleteFunc(e.listedAt, func(key string, _ time.Time) bool { _, isKept := sources[key]; return !isKept })
 	e.hasDuty.Store(hasDuty || len(sources) > 0)
 	return e.gateway.Keep(sources)
+}
+
+// hasPlaceAt reports whether a slot lacks an edge, or makes do with a replica, where this node could be one.
+func (e *edge) hasPlaceAt(hot *clustermap.HotSlot, partition *clustermap.Partition) bool {
+	isMakeshift := func(edge clustermap.Edge) bool { _, isReplica := partition.Replica(edge.Node); return isReplica }
+	return partition.Primary().Node != e.node.self.Node && (len(hot.Edges) < hot.Wanted || slices.ContainsFunc(hot.Edges, isMakeshift))
 }
 
 func (d *edgeDuty) describe(hot *clustermap.HotSlot, asOf clustermap.Version, copies map[string]keeper.Status) control.EdgeReport {

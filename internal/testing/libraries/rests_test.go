@@ -12,6 +12,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"lanternfall.example/tallow/client"
 	"lanternfall.example/tallow/internal/testing/testcluster"
 	"lanternfall.example/tallow/internal/tools/admin"
 )
@@ -137,4 +138,41 @@ func TestStockLibrariesLeaveAStarvedEdgeAndKeepTheirWatch(t *testing.T) {
 	if err := errors.Join(watching.Do(ctx, "MULTI").Err(), watching.Do(ctx, "EXISTS", "{event}calm").Err()); err != nil {
 		t.Errorf("a transaction that had begun got %v", err)
 	}
+}
+
+// A backup takes its place meanwhile, and gives that up again.
+func TestAnEdgeThatIsClosedForAPauseKeepsItsCopy(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4, Partitions: 1})
+	own := dial(t, cluster)
+	for member := range 5000 {
+		own.Send(t.Context(), func(client.Reply, error) {}, "ZADD", hotKey, member, member)
+	}
+	if _, err := own.Do(t.Context(), "ZADD", hotKey, 0, "last"); err != nil {
+		t.Fatal(err)
+	}
+	testcluster.Eventually(t, func() error {
+		cluster.MustRun("hot", hotKey, "--edges", "1")
+		edge := openEdges(t, cluster)[0]
+		fills := figureAt(t, plain(t, edge), "copies", "copy_fills:")
+		edge.Pause()
+		testcluster.Eventually(t, func() error {
+			if openEdges(t, cluster)[0] == edge {
+				return errors.New("the edge is still open")
+			}
+			return nil
+		})
+		edge.Resume()
+		testcluster.Eventually(t, func() error {
+			cluster.MustRun("hot", hotKey, "--edges", "1")
+			if openEdges(t, cluster)[0] != edge {
+				return errors.New("the edge is not open again")
+			}
+			return nil
+		})
+		if now := figureAt(t, plain(t, edge), "copies", "copy_fills:"); now != fills || fills == 0 {
+			return fmt.Errorf("it has filled %d times, and %d before its pause", now, fills)
+		}
+		return nil
+	})
 }
