@@ -68,10 +68,12 @@ The sections below list every page by topic. [bugs/](bugs) has a page for each b
 - [edges](edges.md): Nodes serve a hot slot as gateways do, and the controllers choose how many.
 - [one-table](one-table.md): Why a stock client's edge depends on its host alone, and what that costs in spread.
 - [busy-edges](busy-edges.md): What an edge spends on packets and wake-ups, and why it collapsed after a stall.
+- [resting-edges](resting-edges.md): Each edge times its own reads, and the slowest send their clients away.
 - [crowded-balancing](crowded-balancing.md): Primaries change hands less readily when all machines lack CPU.
 - [repair](repair.md): Stuck moves don't use up the limit on moves, and one end of a broken link counts as lost.
 - [readiness](readiness.md): A replica judges its own readiness, and a last copy is repaired without the grace period.
 - [slow-machines](slow-machines.md): A slow node is found by measuring causes, not latency.
+- [starved-primaries](starved-primaries.md): How a saturated primary tells a bad host from overload, and which handovers are left out.
 - [health](health.md): Status runs a list of checks, and tells problems from notices.
 - [scale](scale.md): What had to change for 200 and 1,000 nodes, where packets are the limit.
 
