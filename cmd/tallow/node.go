@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"lanternfall.example/tallow/internal/sys/cores"
 	"log/slog"
 	"net"
 	"os"
@@ -73,8 +74,10 @@ func (c *nodeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	endPins := cores.AllowPins()
 	if err = node.Run(ctx, config); errors.Is(err, node.ErrDamaged) || errors.Is(err, node.ErrPanicked) || errors.Is(err, controller.ErrDisowned) {
 		logger.Error("starting again", "error", err)
+		endPins()
 		return restartProcess()
 	} else if errors.Is(err, node.ErrRemoved) {
 		logger.Info("stopping", "reason", err)

@@ -1,4 +1,4 @@
-// Package cores decides how many threads serve a node's client sockets.
+// Package cores decides how many threads serve a node's client sockets, which threads spin, and where they run.
 //
 // A quiet node does everything on its main thread, which spares each request two wake-ups. A busy one starts
 // socket threads within milliseconds, and keeps them for seconds, so that they are there for the next peak.
@@ -25,10 +25,23 @@ type Plan struct {
 	SocketsSpin bool
 }
 
+// spinning counts the threads that spin.
+func (p Plan) spinning() int32 {
+	switch {
+	case p.SocketsSpin:
+		return 1 + int32(p.Threads)
+	case p.Spins:
+		return 1
+	}
+	return 0
+}
+
 // Work and idle time are in cores.
 const (
 	// A main thread spins from workToSpin on, if the node's share has coresToSpin.
 	workToSpin, coresToSpin = 0.25, 2.5
+	// That of a mere backup does from backupWorkToSpin on, if the machine has ampleIdle. Once it spins, it needs a third of each.
+	backupWorkToSpin, ampleIdle = 0.12, 2.25
 	// Up to mostSpinning socket threads spin with it, if the share has coresBesideSockets for that thread and the log's.
 	// Four that spin were slower than four that sleep.
 	mostSpinning, coresBesideSockets = 2, 2
@@ -76,7 +89,7 @@ type work struct {
 	pass    time.Duration // the main thread's mean, weighted by length, since a long pass holds up more requests
 }
 
-// forClients leaves out the work of a node that is only a backup. A spinning core for each would cost more than it gains.
+// forClients leaves out the work of a node that is only a backup. That spins only on cores which nobody else wants.
 func (w work) forClients() float64 {
 	if w.sockets < w.main/4 {
 		return 0
@@ -125,15 +138,26 @@ func (p *policy) expectClients(now time.Time) {
 }
 
 // A share is the part of its machine that a node can count on.
-type share struct{ cores, idle float64 }
+type share struct {
+	cores, idle float64
+	// spare is idle, or zero under a quota.
+	spare float64
+}
 
-// shareOf divides the idle time among the machine's processes by how busy they are. It takes how many threads may run at once.
-func shareOf(use cpu.Use, limit int) share {
+// shareOf divides the idle time among the machine's processes by how busy they are. It takes how many cores others keep full,
+// and how many threads may run at once. While the machine has room, whoever fills a core is taken to spin, and to want no more.
+func shareOf(use cpu.Use, full, limit int) share {
 	const leastBusy = 0.01
-	busy := max(float64(use.All)-use.Idle, use.Own, leastBusy)
+	if use.Idle < ampleIdle {
+		full = 0
+	}
+	busy := max(float64(use.All-full)-use.Idle, use.Own, leastBusy)
 	s := share{cores: min(use.Own+max(use.Idle*use.Own/busy, use.Idle-scarceIdle), float64(limit))}
 	if limit >= 3 { // the main thread, the kernel's work for the log, and one more
 		s.idle = use.Idle
+	}
+	if limit >= use.All {
+		s.spare = s.idle
 	}
 	return s
 }
@@ -158,10 +182,29 @@ func (p *policy) decide(now time.Time, w work, s share) {
 	p.Assisted = s.idle >= idleToAssist
 	p.meanWork += (w.forClients() - p.meanWork) / 10
 	p.meanMain += (w.main - p.meanMain) / 10
+	backupSpins := p.mayBackupSpin(s)
 	p.Spins = p.meanWork >= workToSpin && s.cores >= coresToSpin
 	maySpin := min(mostSpinning, int(s.cores+slack)-coresBesideSockets)
+	if s.spare >= stillNeeded(p.SocketsSpin)*ampleIdle { // backups that spin make the share smaller
+		maySpin = mostSpinning
+	}
 	if p.Spins && maySpin == mostSpinning && now.Sub(p.manyNeededAt) >= shortMemory {
 		p.Threads = min(p.Threads, mostSpinning)
 	}
 	p.SocketsSpin = p.Spins && p.Threads > 0 && p.Threads <= maySpin
+	p.Spins = p.Spins || backupSpins
+}
+
+// mayBackupSpin spares each commit two wake-ups. They would also queue the backup behind a primary on the same machine.
+func (p *policy) mayBackupSpin(s share) bool {
+	needed := stillNeeded(p.Spins)
+	return p.meanWork < p.meanMain/2 && p.meanMain >= needed*backupWorkToSpin && s.spare >= needed*ampleIdle
+}
+
+// stillNeeded returns the part of what it takes to begin spinning that is needed now.
+func stillNeeded(spins bool) float64 {
+	if spins {
+		return 1.0 / 3
+	}
+	return 1
 }

@@ -81,7 +81,7 @@ func TestThreadsKeepToTheNodesShareOfItsMachine(t *testing.T) {
 		"under a quota of two cores":   {cpu.Use{Own: 1, Idle: 31, All: 32}, 2, Plan{Threads: 1}},
 		"without /proc":                {cpu.Use{Own: 1}, 32, Plan{}},
 	} {
-		m := model{share: shareOf(test.use, test.limit)}
+		m := model{share: shareOf(test.use, 0, test.limit)}
 		if m.run(time.Second, work{main: 0.5, sockets: 8}); m.Plan != test.want {
 			t.Errorf("%s: the plan is %+v, not %+v", name, m.Plan, test.want)
 		}
@@ -133,7 +133,7 @@ func TestTwoSocketThreadsSpinWhileThereIsWorkAndCoresToSpare(t *testing.T) {
 		{"in a lull", cpu.Use{Own: 3, Idle: 29, All: 32}, 32, work{main: 0.05, sockets: 0.1}, 2, false},
 		{"with twice the load", cpu.Use{Own: 3, Idle: 29, All: 32}, 32, work{main: 0.6, sockets: 1.8}, 4, false},
 	} {
-		m.share = shareOf(step.use, step.limit)
+		m.share = shareOf(step.use, 0, step.limit)
 		if m.run(time.Second/2, step.offered); m.Threads != step.threads || m.SocketsSpin != step.want {
 			t.Errorf("%s, the plan is %+v", step.what, m.Plan)
 		}
@@ -150,6 +150,47 @@ func TestSocketThreadsSoonSpinAgainAfterAStall(t *testing.T) {
 		}
 		if m.run(shortMemory, hot); m.Threads != 2 || !m.SocketsSpin {
 			t.Fatalf("the plan is then %+v", m.Plan)
+		}
+	}
+}
+
+func TestBusyBackupSpinsOnlyOnCoresThatNobodyWants(t *testing.T) {
+	var m model
+	for _, step := range []struct {
+		what    string
+		idle    float64
+		limit   int
+		offered work
+		want    bool
+	}{
+		{"with little to do", 5, 8, work{main: 0.05}, false},
+		{"with a few clients of its own", 5, 8, work{main: 0.13, sockets: 0.05}, false},
+		{"with two idle cores", 2, 8, work{main: 0.3}, false},
+		{"under a quota", 5, 4, work{main: 0.3}, false},
+		{"with three idle cores", 3, 8, work{main: 0.3}, true},
+		{"with the idle time that spinning leaves", 1.5, 8, work{main: 0.3}, true},
+		{"beside busy programs", 0.5, 8, work{main: 0.3}, false},
+		{"once those have ended", 3, 8, work{main: 0.3}, true},
+		{"after the load", 5, 8, work{main: 0.01}, false},
+	} {
+		m.share = shareOf(cpu.Use{Own: 0.5, Idle: step.idle, All: 8}, 0, step.limit)
+		if m.run(time.Second, step.offered); m.Spins != step.want || m.SocketsSpin {
+			t.Errorf("%s, the plan is %+v", step.what, m.Plan)
+		}
+	}
+}
+
+func TestPrimarySpinsAlthoughItsBackupsBeganFirst(t *testing.T) {
+	for name, test := range map[string]struct {
+		use  cpu.Use
+		full int
+	}{
+		"pinned backups":           {cpu.Use{Own: 1.2, Idle: 4.2, All: 8}, 2},
+		"backups that move around": {cpu.Use{Own: 2, Idle: 3.3, All: 8}, 0},
+	} {
+		m := model{share: shareOf(test.use, test.full, 8)}
+		if m.run(time.Second, work{main: 0.4, sockets: 0.9}); m.Threads != 2 || !m.SocketsSpin {
+			t.Errorf("beside %s, the plan is %+v", name, m.Plan)
 		}
 	}
 }

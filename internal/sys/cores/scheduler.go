@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lanternfall.example/tallow/internal/sys/cpu"
+	"lanternfall.example/tallow/internal/sys/cpuwait"
 )
 
 const (
@@ -25,15 +25,19 @@ type Scheduler struct {
 	squares              float64
 	windowAt, measuredAt time.Time
 
-	share   atomic.Pointer[share]
-	measure chan struct{}
+	share atomic.Pointer[share]
+	// spinning counts the goroutines that spin, and threads has the thread that each was last on. The main one is the first.
+	spinning atomic.Int32
+	threads  [1 + mostSpinning]atomic.Int32
+	// measure ends a period of the machine's, and changed tells it of those two.
+	measure, changed chan struct{}
 }
 
 // NewScheduler returns a Scheduler that lasts as long as the process.
 func NewScheduler() *Scheduler {
-	s := &Scheduler{measure: make(chan struct{}, 1)}
+	s := &Scheduler{measure: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
 	s.share.Store(new(share))
-	go s.measureMachine()
+	go (&machine{Scheduler: s, pins: unusedPins.Swap(nil)}).run()
 	return s
 }
 
@@ -42,6 +46,17 @@ func (s *Scheduler) WorkedOnSockets(duration time.Duration) { s.sockets.Add(int6
 
 // ExpectClients says that the node is taking over a hot key.
 func (s *Scheduler) ExpectClients() { s.policy.expectClients(time.Now()) }
+
+// NoteThread lets a pin follow its goroutine, which calls it in each pass. Number is 0 for the main one, and counts the socket threads from 1.
+// A goroutine that was locked to its thread would wake two others whenever it yields.
+func (s *Scheduler) NoteThread(number int) {
+	if number < int(s.spinning.Load()) {
+		if id := int32(cpuwait.ThreadID()); id != s.threads[number].Load() {
+			s.threads[number].Store(id)
+			signal(s.changed)
+		}
+	}
+}
 
 // MayNap reports whether the main goroutine has no core to spin on, and little work but its sockets. A nap delays its peers' messages too.
 func (s *Scheduler) MayNap() bool { return !s.policy.Spins && s.policy.meanMain < workToSpin }
@@ -55,6 +70,10 @@ func (s *Scheduler) Plan(now time.Time, worked time.Duration) Plan {
 		sockets := time.Duration(s.sockets.Swap(0))
 		w := work{float64(s.main) / float64(elapsed), float64(sockets) / float64(elapsed), time.Duration(s.squares / float64(max(s.counted, 1)))}
 		s.policy.decide(now, w, *s.share.Load())
+		if count := s.policy.spinning(); count != s.spinning.Load() {
+			s.spinning.Store(count)
+			signal(s.changed)
+		}
 		s.unmeasured += s.main + sockets
 		s.main, s.counted, s.squares, s.windowAt = 0, 0, 0, now
 		s.measureIfBusy(now)
@@ -67,24 +86,15 @@ func (s *Scheduler) measureIfBusy(now time.Time) {
 	if elapsed < machinePeriod {
 		return
 	}
-	if float64(s.unmeasured)/float64(elapsed) >= workToMeasure && len(s.measure) == 0 {
-		s.measure <- struct{}{}
+	if float64(s.unmeasured)/float64(elapsed) >= workToMeasure || s.spinning.Load() > 0 {
+		signal(s.measure)
 	}
 	s.unmeasured, s.measuredAt = 0, now
 }
 
-// measureMachine keeps a mean over about a second, since one period can be far off.
-func (s *Scheduler) measureMachine() {
-	const weight = 0.25
-	meter, limit := cpu.NewMeter(), cpu.Cores()
-	var mean cpu.Use
-	for range s.measure {
-		use := meter.Measure()
-		if mean.All == 0 {
-			mean = use
-		}
-		mean.Own += weight * (use.Own - mean.Own)
-		mean.Idle += weight * (use.Idle - mean.Idle)
-		s.share.Store(new(shareOf(mean, limit)))
+func signal(to chan struct{}) {
+	select {
+	case to <- struct{}{}:
+	default:
 	}
 }

@@ -34,12 +34,15 @@ type Use struct {
 	Own, Idle float64
 	// All is how many the process is allowed on.
 	All int
+	// IdleByCore divides Idle among them, by their numbers.
+	IdleByCore map[int]float64
 }
 
 // reading holds totals, in seconds of one processor.
 type reading struct {
-	at        time.Time
-	own, idle float64
+	at   time.Time
+	own  float64
+	idle map[int]float64
 }
 
 // NewMeter returns a Meter that has taken its first reading.
@@ -58,11 +61,18 @@ func (m *Meter) Measure() Use {
 	before := m.last
 	m.last = m.read()
 	seconds := m.last.at.Sub(before.at).Seconds()
-	return Use{Own: (m.last.own - before.own) / seconds, Idle: max(m.last.idle-before.idle, 0) / seconds, All: len(m.allowed)}
+	use := Use{Own: (m.last.own - before.own) / seconds, All: len(m.allowed), IdleByCore: map[int]float64{}}
+	for core, total := range m.last.idle {
+		if was, known := before.idle[core]; known {
+			use.IdleByCore[core] = max(total-was, 0) / seconds
+			use.Idle += use.IdleByCore[core]
+		}
+	}
+	return use
 }
 
 func (m *Meter) read() reading {
-	r := reading{at: time.Now()}
+	r := reading{at: time.Now(), idle: map[int]float64{}}
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
 		r.own = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
@@ -73,8 +83,9 @@ func (m *Meter) read() reading {
 	}
 	stat, _ := proc.Stat()
 	for _, number := range m.allowed {
-		times := stat.CPU[int64(number)]
-		r.idle += times.Idle + times.Iowait
+		if times, isOnline := stat.CPU[int64(number)]; isOnline {
+			r.idle[int(number)] = times.Idle + times.Iowait
+		}
 	}
 	return r
 }

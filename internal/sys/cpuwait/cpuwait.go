@@ -68,14 +68,14 @@ func (m *Meter) takeGap() time.Duration {
 }
 
 // Follow has later readings describe the caller's thread. A goroutine that is not locked to one calls it often.
-func (m *Meter) Follow() { m.thread.Store(int64(threadID())) }
+func (m *Meter) Follow() { m.thread.Store(int64(ThreadID())) }
 
 // Run calls report after each period, until ctx ends.
 func (m *Meter) Run(ctx context.Context, period time.Duration, report func(Reading)) {
 	for ctx.Err() == nil {
 		var r Reading
 		began, thread := time.Now(), int(m.thread.Load())
-		ranBefore, queuedBefore := threadTimes(thread)
+		ranBefore, queuedBefore := ThreadTimes(thread)
 		usedBefore := processTime()
 		for r.Length < period {
 			if r.Frozen += m.nap(); r.Tried == 0 && m.MakesTrials.Load() {
@@ -83,7 +83,7 @@ func (m *Meter) Run(ctx context.Context, period time.Duration, report func(Readi
 			}
 			r.Length = time.Since(began)
 		}
-		ran, queued := threadTimes(thread)
+		ran, queued := ThreadTimes(thread)
 		r.Ran, r.Queued = max(ran-ranBefore, 0), max(queued-queuedBefore, 0)
 		r.Used = processTime() - usedBefore
 		report(r)

@@ -7,10 +7,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func threadID() int { return unix.Gettid() }
+// ThreadID returns the kernel's number for the caller's thread.
+func ThreadID() int { return unix.Gettid() }
 
-// threadTimes returns zeros if the thread has ended, or the kernel keeps no such figures.
-func threadTimes(id int) (ran, queued time.Duration) {
+// ThreadTimes returns a thread's time on a core, and waiting for one. Both are zero if the thread has ended, or the kernel keeps no such figures.
+func ThreadTimes(id int) (ran, queued time.Duration) {
 	thread, err := procfs.NewProc(id)
 	if err != nil {
 		return 0, 0

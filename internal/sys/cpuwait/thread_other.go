@@ -4,6 +4,8 @@ package cpuwait
 
 import "time"
 
-func threadID() int { return 0 }
+// ThreadID is zero on this system.
+func ThreadID() int { return 0 }
 
-func threadTimes(int) (ran, queued time.Duration) { return 0, 0 }
+// ThreadTimes are zero on this system.
+func ThreadTimes(int) (ran, queued time.Duration) { return 0, 0 }

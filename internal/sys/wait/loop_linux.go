@@ -104,8 +104,8 @@ func (l *Loop) runnerOf(s *Subloop) *runner {
 
 // Run never returns. Turn reports whether it has work left over.
 func (l *Loop) Run(turn func() (more bool)) {
-	for _, r := range l.socketThreads {
-		go r.runSocketThread()
+	for i, r := range l.socketThreads {
+		go r.runSocketThread(1 + i)
 	}
 	var plan cores.Plan
 	var began time.Time
@@ -122,6 +122,7 @@ func (l *Loop) Run(turn func() (more bool)) {
 		l.readWatched(events)
 		l.poller.forgetWake()
 		l.poller.yielder.Yield(began.Add(onSockets))
+		l.scheduler.NoteThread(0)
 		busy = turn()
 		turned := time.Now()
 		l.poller.yielder.Yield(turned)

@@ -26,10 +26,11 @@ func newRunner(loop *Loop) (*runner, error) {
 }
 
 // runSocketThread lasts as long as the process, and sleeps while it has no subloop.
-func (r *runner) runSocketThread() {
+func (r *runner) runSocketThread(number int) {
 	for busy := false; ; {
 		r.loop.Input.Wait()
 		events := r.poller.next(busy, r.loop.socketSpinTime())
+		r.loop.scheduler.NoteThread(number)
 		began := time.Now()
 		r.readSubloops(events)
 		r.poller.forgetWake()
