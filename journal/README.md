@@ -39,6 +39,7 @@ The sections below list every page by topic. [bugs/](bugs) has a page for each b
 - [shared-log](shared-log.md): All partitions share one log, from which any segment can be trimmed.
 - [one-write](one-write.md): A commit is one write to a ring, with up to four in flight. Threads make it, since AIO delayed failovers.
 - [threads-in-the-way](threads-in-the-way.md): Traces of the slowest updates. Hot threads stood behind background work, which now gives way.
+- [pinned-threads](pinned-threads.md): Half of the slowest updates' extra wait was for a core. Backups now spin, and threads that spin keep their cores.
 - [slowest-updates](slowest-updates.md): What the slowest 1% wait for. Socket threads now spin on a machine of four cores.
 - [peer-links](peer-links.md): A sender writes straight to the socket, and a goroutine takes only what would block.
 - [five-copies](five-copies.md): Five copies with commits on three bear two losses. Three with commits on all stall too often.

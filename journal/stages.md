@@ -31,7 +31,7 @@ The figures are means of the runs, in µs. The echo has the finale's rate of bur
 
 The four p99s were 1.74, 1.94, 1.96 and 2.24 ms. On another such machine, one run of 0.4.0 had 4.08 and one of Valkey 0.99.
 **So three runs of four are under half of 0.4.0's, and the target of 1.5 times Valkey's is missed.** Three stages of a typical update are within a third of their floors, and the others are not.
-In the slowest 1% only the disk is. About two thirds of those updates meet a turn of the core of over 0.5 ms, against 3% of all updates. We take most of those turns for the largest bursts.
+In the slowest 1% only the disk is. About two thirds of those updates meet a turn of the core of over 0.5 ms, against 3% of all updates. We took most of those turns for the largest bursts, but [the core ran for only half of them](pinned-threads.md).
 
 ## Why some runs were much worse
 
