@@ -3,7 +3,6 @@ package values
 import (
 	"bytes"
 	"sync/atomic"
-	"time"
 
 	"lanternfall.example/tallow/internal/base/fifo"
 	"lanternfall.example/tallow/internal/base/prefetch"
@@ -22,7 +21,7 @@ const (
 	// leastLead is how many entries must be ahead of a batch. With fewer it would be applied before it had been looked up.
 	leastLead = 2 * lookedUpTogether
 	// mostBatches cover all that a primary lets wait in its log. helpedBatches are worth the waking of a thread.
-	mostBatches, helpedBatches = 64, 6
+	mostBatches, helpedBatches = 64, helpedBacklog / lookedUpTogether
 )
 
 // A lookupBatch belongs to the helper from when it is sent until isDone is set.
@@ -131,8 +130,7 @@ func (s *showcase) lookUp(b *lookupBatch) {
 		}
 	}
 	clear(b.payloads[:])
-	const patience = 100 * time.Microsecond
-	if !s.lock.TryRLock(patience) {
+	if !s.lock.TryRLock(usualShowing) {
 		b.found = zset.Findings{}
 		return
 	}

@@ -92,8 +92,11 @@ func (s *showcase) init() {
 	s.lookups = make(chan *lookupBatch, mostBatches)
 }
 
-// helpedBacklog is as many moves as are worth the waking of a thread.
-const helpedBacklog = 384
+// helpedBacklog is as many moves as are worth the waking of a thread. A reader may have to make as many first.
+const helpedBacklog = 256
+
+// usualShowing is longer than an edition takes to show, unless that goroutine has been preempted.
+const usualShowing = 500 * time.Microsecond
 
 // publish hands over the draft, and starts an empty one.
 func (s *showcase) publish() {
@@ -183,8 +186,7 @@ func (s *showcase) leave() { s.lock.RUnlock() }
 
 // CatchUp implements zset.Gate.
 func (s *showcase) CatchUp() {
-	const usualWait = 500 * time.Microsecond
-	if s.isBehind() && !s.tryCatchUp(usualWait) {
+	if s.isBehind() && !s.tryCatchUp(usualShowing) {
 		s.showInTurn()
 	}
 }
