@@ -91,6 +91,7 @@ The sections below list every page by topic. [bugs/](bugs) has a page for each b
 - [runs](runs.md): Consecutive entries on one key shared a transaction. Bundles have replaced that.
 - [bundles](bundles.md): Like updates are admitted together, and applied with one commit.
 - [tree-off-core](tree-off-core.md): The core queues a board's changes of rank, and whoever needs them makes them.
+- [core-per-update](core-per-update.md): A hot board's members are looked up off the core, while their entries commit.
 - [drafts](drafts.md): Socket threads draft the replies to hot reads, and the core checks them.
 - [gateway-copies](gateway-copies.md): A gateway keeps a copy of a hot board exact, by one pull for each batch of reads.
 - [pulls](pulls.md): A copy has several pulls under way, and updates may pass the reads that wait for them.

@@ -24,7 +24,7 @@ A reply needs it, and it lies in a leaf that another thread is changing.
 | --- | --- |
 | The score beside the name | The simplest, and about 0.15 µs quicker. But it takes 8 bytes a member, and a huge board is at its goal of 75 already |
 | That, without the name's leaf number | 4 bytes. Every rank would then descend, and need a score as old as the tree |
-| The tree's thread looks scores up while entries commit | Needs hooks where entries are logged, and a second way for when it is late |
+| The tree's thread looks scores up while entries commit | Needs hooks where entries are logged, and a second way for when it is late. It has [since been added](core-per-update.md#looking-ahead) |
 | **The core reads the leaves, 32 at a time, between two of the mover's moves** | No memory. A member with a move in the queue is found there, by a chain |
 
 ## Who makes the moves
