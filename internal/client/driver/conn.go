@@ -368,6 +368,9 @@ func (c *conn) dispatch(tag int, reply Reply) error {
 
 // conclude handles the reply to a request's last command.
 func (c *conn) conclude(r *request, reply Reply, err error) {
+	if c.edge && err == nil {
+		c.spacer.noteTrip(c.heard-r.attempt.sentAt, c.heard)
+	}
 	if r.commands > 1 {
 		c.forget(r) // should an earlier reply of the block still be due
 	}

@@ -19,6 +19,9 @@ import (
 // reviewInterval is how often the applier looks for reads that have waited too long, and at its memory.
 const reviewInterval = 50 * time.Millisecond
 
+// longestTogether is how long the applier goes on before it returns the reads that it has answered.
+const longestTogether = 50 * time.Millisecond
+
 // An applier is the state of the goroutine that owns the members.
 type applier struct {
 	*Copy
@@ -69,13 +72,17 @@ func (a *applier) takeQueue() {
 	a.queue, a.queuedBytes, a.pages = a.spare, 0, nil
 	a.mutex.Unlock()
 	defer a.givePages(pages)
-	setbacks := 0
+	setbacks, finishedAt := 0, a.keeper.now()
 	for _, b := range batches {
-		a.take(b)
-		if isSetback(b) {
+		if a.take(b); isSetback(b) {
 			setbacks++
 		}
+		if now := a.keeper.now(); now-finishedAt >= longestTogether {
+			a.finish()
+			finishedAt = now
+		}
 	}
+	a.finish()
 	if setbacks > 0 {
 		a.mutex.Lock()
 		a.setbacks -= setbacks
@@ -115,7 +122,6 @@ func (a *applier) answer(reads []Command) {
 			read.Request.Outcome, a.answered = call.Done, append(a.answered, read.Request)
 		}
 	}
-	a.finish()
 }
 
 func (a *applier) givePages(reads []Command) {
@@ -140,7 +146,7 @@ func (k *Keeper) answerWith(read Command, head []byte, list changes.List) {
 	k.config.Finish([]*call.Request{read.Request})
 }
 
-// finish returns a batch of reads at once, so that those of one connection share a packet.
+// finish returns many reads at once, so that those of one connection share a packet. The further a copy is behind, the more those are.
 func (a *applier) finish() {
 	if len(a.answered) > 0 {
 		a.keeper.config.Finish(a.answered)
