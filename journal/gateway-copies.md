@@ -54,6 +54,6 @@ Now up to 32 pages of 96 KB are under way, and any edge that is ready is a sourc
 
 ## What stands in the way
 
-- A copy of 40 million members is 0.85 GB on the wire. At 80 MB/s that is 11 s, and two backups reach 24 edges in four rounds. A source would have to pass pages on while it is itself being filled.
+- A copy of 40 million members is 0.85 GB on the wire. At 80 MB/s that is 11 s, and two backups reach 24 edges in four rounds. Since then a source [passes pages on](chains.md) while it is itself being filled, which has also replaced the replay of each page's version.
 - One goroutine applies and reads for each copy: about 1.6 µs a change at 10 million members.
 - A read is never quicker than the primary's queue, however idle the gateway is.

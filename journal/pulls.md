@@ -65,7 +65,7 @@ We infer that they were connections working off a backlog at one change of way f
 ## What is left
 
 - Each edge gets each change, at 23 bytes for these names: 55 MB/s from the primary for the whole event. The names' common start and the version's step are 9 of those.
-- Edges still fill in rounds. To pass pages on, a filler would have to keep them, or serve them from a tree that it is still building.
+- Edges filled in rounds, until they came to [pass pages on](chains.md).
 - A plain write has deadlines of its own, and giving one up ends its whole stream. So it still waits for its connection's reads, and the rule of 16 waiting commands remains for it.
 - A script may write any key of its slot, so a slot with steady scripts gets no marks.
 - A read that an update has passed gets `UNKNOWN` if the copy can't reach its mark after all. That takes one entry with more than 4 MiB of changes which does not look it, a failover to a replica whose ring is too short, or a copy that fails its audit.

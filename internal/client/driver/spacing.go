@@ -8,7 +8,7 @@ import (
 
 // A small machine runs out of packets before CPU, and an edge by itself would send each write in a packet of its own.
 // So an edge spaces its batches to a hot slot's primary. Below that rate nothing waits.
-// And a client spaces those to an edge that is behind, since its packets cost that edge more than its requests do (journal/busy-edges.md).
+// And a client spaces those to an edge that is behind, since its packets cost that edge more than its requests do (journal/chains.md).
 
 const (
 	// spacingBurst is how many batches may follow each other at once after a lull.
