@@ -167,11 +167,15 @@ func (p *pager) review() {
 		p.searches = 0
 	} else if p.better == nil {
 		const askedWhenSlow = 16
-		better, present := make(chan *turn, 1), p.turn.address
-		wanted := p.copy.members.Load() + p.state.Members/leadShare
+		better, isStuck := make(chan *turn, 1), p.loaded == 0 && p.searches >= mostDoublings
+		wanted := search{members: p.copy.members.Load() + p.state.Members/leadShare, peers: askedWhenSlow, except: p.turn.address}
 		p.better, p.searches = better, p.searches+1
 		p.copy.keeper.running.Go(func() {
-			found, _ := p.copy.findTurn(search{members: wanted, peers: askedWhenSlow, except: present})
+			found, isBusy := p.copy.findTurn(wanted)
+			if found == nil && !isBusy && isStuck { // no backup answers
+				wanted.peers, wanted.withPrimary = 0, true
+				found, _ = p.copy.findTurn(wanted)
+			}
 			better <- found
 		})
 	}
