@@ -47,4 +47,17 @@ A pipeline of 16 pops also takes more [counted work](../internal/testing/pathwor
 
 **Wrong guess.** One reply and one announcement seemed to give the bound. They gave it only while some backup stayed up.
 
+## The floor is one synced write for each pop
+
+Let two replies of a key leave with nothing synced between them, and then cut the power of every machine. The disks look the same as if neither had left. No job may be delivered twice, so both pops must run, and two jobs are lost. So a bound of one needs a sync between any two replies.
+
+The design is at that floor where syncs are slow. These are a second's requests on one list, at a load of 390 to 550 on 32 cores.
+
+| a sync takes | one client's `RPUSH`, at the node | 50 clients' `LPOP` | `RPUSH` through a gateway | `LPOP` |
+| --- | --- | --- | --- | --- |
+| 8 ms, by `--simulate-log-delay` | 98, 97, 90 | 96, 87, 91 | 94, 78, 41 | 91, 67, 47 |
+| What this disk takes | 618, 610, 770 | 266, 347, 521 | 556, 447, 480 | 235, 266, 298 |
+
+On a fast disk a pop takes up to twice as long as a lone write. That was not traced, and is the most that any exact design could win back.
+
 **Where to go on.** A client that sent a receipt would need none of this, and a request ID is such a receipt. For plain clients, a pop with a count moves many jobs in one turn.

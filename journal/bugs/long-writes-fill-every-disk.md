@@ -38,6 +38,17 @@ Found by a tester of this fix (a model).
 
 Found by reading, after the above (a model).
 
+**How it showed.** Twelve plain floods stopped no node, so the lag was made on purpose. One node with a disk of 450 MiB was paused while the others took values of 16 KB, which they kept in their logs. Then it caught up.
+
+| data | before | after |
+| --- | --- | --- |
+| 260 MiB | It exited, and again at its next start | It stayed up, with 29 MiB free at the least |
+| 340 MiB | The same | 25 MiB |
+| 380 MiB | Not run | 6 MiB |
+| 410 MiB | Not run | It exited, and again at its next start |
+
+The three changes below were not measured apart.
+
 **Cause.** Three things let a node take in more than it could flush.
 
 - The end of a flush was taken to cover all that Pebble had been given as it began. In a flood the open memtable is nearly full by then, so the floor lacked up to 64 MiB, which is twice a small disk's reserve.
