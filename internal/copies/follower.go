@@ -46,6 +46,8 @@ type Follower[R any] struct {
 	reachedAt time.Duration
 	// trip is the usual time that a pull takes.
 	trip time.Duration
+	// bytes counts the changes that have come, and bytesInTrip those that came while the last pull was under way.
+	bytes, bytesInTrip int
 	// isChained says that the last reply came from a ring, which can answer the next pull before that of this one is known.
 	isChained bool
 	// isCurrent says that the last reply has reached the present, and that no pull has been given up since.
@@ -68,6 +70,8 @@ type held[R any] struct {
 type flight[R any] struct {
 	ticket changes.Ticket
 	leftAt time.Duration
+	// bytes is the Follower's when it left.
+	bytes  int
 	reads  []held[R]
 	isMark bool
 	// at is set once a mark has its reply. Its reads then wait for the changes through that state.
@@ -139,10 +143,7 @@ func (f *Follower[R]) Due(now time.Duration) (at time.Duration, isWanted bool) {
 		return 0, false
 	case f.IsPulling():
 		isWanted = (!f.isCurrent || len(f.uncovered) > 0) && (f.isChained || isMark) && len(f.flights)-f.oldestUnanswered() < mostUnderWay
-		if f.kind == changes.Partial { // each brings only so much, and more changes come meanwhile
-			return f.leftAt + leastSpacing, isWanted
-		}
-		return f.leftAt + min(max(f.trip/pullsInTrip, leastSpacing), IdleSpacing), isWanted
+		return f.leftAt + f.spacing(), isWanted
 	case f.failures > 0:
 		return f.leftAt + min(IdleSpacing<<min(f.failures-1, 8), longestRest), true
 	case !f.isCurrent:
@@ -151,6 +152,16 @@ func (f *Follower[R]) Due(now time.Duration) (at time.Duration, isWanted bool) {
 		return f.leftAt + leastSpacing, true
 	}
 	return f.leftAt + IdleSpacing, true
+}
+
+// spacing returns the time between pulls while some are under way. A reply that is full stops short of the present, and its reads
+// must wait for another. So pulls leave often enough to be half full, and as often as they may once one has stopped short.
+func (f *Follower[R]) spacing() time.Duration {
+	if f.kind == changes.Partial {
+		return leastSpacing
+	}
+	pulls := min(max(2*f.bytesInTrip/changes.PullBytes, pullsInTrip), mostUnderWay)
+	return min(max(f.trip/time.Duration(pulls), leastSpacing), IdleSpacing)
 }
 
 // Pull says that a pull is about to leave, and returns its cursor. A mark must go in the stream of the writes.
@@ -162,7 +173,7 @@ func (f *Follower[R]) Pull(now time.Duration) (_ changes.Cursor, isMark bool) {
 		f.marks, f.marksUnderWay = f.marks+1, f.marksUnderWay+1
 	}
 	f.pulls++
-	f.flights = append(f.flights, flight[R]{ticket: f.ticket(f.Chain), leftAt: now, reads: f.uncovered, isMark: isMark})
+	f.flights = append(f.flights, flight[R]{ticket: f.ticket(f.Chain), leftAt: now, bytes: f.bytes, reads: f.uncovered, isMark: isMark})
 	f.uncovered, f.leftAt = nil, now
 	return changes.Cursor{Version: f.ring.Head(), Ticket: f.ticket(f.Chain)}, isMark
 }
@@ -201,6 +212,8 @@ func (f *Follower[R]) Receive(ticket changes.Ticket, pull *changes.Pull, now tim
 		return work
 	}
 	flown, head := &f.flights[at], f.ring.Head()
+	f.bytes += len(pull.List)
+	f.bytesInTrip = f.bytes - flown.bytes
 	goesOn := pull.Kind != changes.Marked && (pull.From == head || pull.Kind <= changes.Partial && pull.SkipTo(head))
 	if f.trip += (now - flown.leftAt - f.trip) / 8; flown.isMark {
 		flown.at = new(pull.State)

@@ -139,6 +139,13 @@ func TestAFollowerThatIsBehindPullsAsOftenAsItMay(t *testing.T) {
 	}
 }
 
+// A lateReply is on its way until it is due.
+type lateReply struct {
+	due    time.Duration
+	ticket changes.Ticket
+	pull   changes.Pull
+}
+
 // A mark that has its reply may wait long for its changes. If that kept others from leaving, the copy would never catch up.
 func TestACopyThatIsBehindItsMarksCatchesUp(t *testing.T) {
 	const trip, step, changesInStep = 50 * time.Millisecond, leastSpacing, 200
@@ -147,12 +154,7 @@ func TestACopyThatIsBehindItsMarksCatchesUp(t *testing.T) {
 	for range 40 * changes.PullBytes / len("mmmmm") {
 		s.write()
 	}
-	type reply struct {
-		due    time.Duration
-		ticket changes.Ticket
-		pull   changes.Pull
-	}
-	var replies []reply
+	var replies []lateReply
 	s.follower.Write(place, s.now)
 	s.follower.Arrive(0, place, false, s.now)
 	for end := s.now + 20*trip; s.now < end; s.now += step {
@@ -161,7 +163,7 @@ func TestACopyThatIsBehindItsMarksCatchesUp(t *testing.T) {
 		}
 		if due, isWanted := s.follower.Due(s.now); isWanted && due <= s.now {
 			cursor, _ := s.follower.Pull(s.now)
-			replies = append(replies, reply{s.now + trip, cursor.Ticket, s.answer(cursor)})
+			replies = append(replies, lateReply{s.now + trip, cursor.Ticket, s.answer(cursor)})
 		}
 		if len(replies) > mostUnderWay {
 			t.Fatalf("%d pulls are under way", len(replies))
@@ -174,4 +176,33 @@ func TestACopyThatIsBehindItsMarksCatchesUp(t *testing.T) {
 		}
 	}
 	t.Errorf("the copy is %d changes behind", s.ring.Head()-s.follower.State().Version)
+}
+
+// A reply that stops short of the present makes its reads wait for another. So a long trip needs more pulls, if many changes come in it.
+func TestPullsKeepUpWithABusyBoardOverALongTrip(t *testing.T) {
+	const trip, step, changesInStep = 70 * time.Millisecond, leastSpacing, 250
+	s := newChainScene(t)
+	s.ring.Limit = 64 << 20
+	var replies []lateReply
+	var longest time.Duration
+	for began := s.now; s.now < began+30*trip; s.now += step {
+		for range changesInStep {
+			s.write()
+		}
+		s.follower.Arrive(int(s.now), new(Place), false, s.now)
+		if due, isWanted := s.follower.Due(s.now); isWanted && due <= s.now {
+			cursor, _ := s.follower.Pull(s.now)
+			replies = append(replies, lateReply{s.now + trip, cursor.Ticket, s.answer(cursor)})
+		}
+		for ; len(replies) > 0 && replies[0].due <= s.now; replies = replies[1:] {
+			for _, batch := range s.follower.Receive(replies[0].ticket, &replies[0].pull, s.now, nil) {
+				if len(batch.Reads) > 0 && s.now > began+10*trip {
+					longest = max(longest, s.now-time.Duration(batch.Reads[0]))
+				}
+			}
+		}
+	}
+	if longest == 0 || longest > trip+trip/pullsInTrip {
+		t.Errorf("a read has waited %v, where a trip takes %v", longest, trip)
+	}
 }
