@@ -41,7 +41,7 @@ Replicas cut differently, so an entry must never see the difference between what
 | The dates that the ID table knows | An entry that adds one is the last |
 | The disk grant | An entry that draws on it is the last |
 | The partition's version, in the watch of an absent key | It runs alone |
-| The ring of changes | A pull runs alone |
+| The ring of changes | A pull runs alone. A mark [no longer does](cheap-marks.md) |
 | Other keys, or fields that expire | Scripts, watches and such hashes are left out |
 
 `TestNoOutcomeDependsOnWhereBundlesAreCut` compares replies, meters, grants and digests under random cuts, with limits, locks, retries and cold data. It fails if IDs are recorded early or twice.
