@@ -95,6 +95,7 @@ The sections below list every page by topic. [bugs/](bugs) has a page for each b
 - [drafts](drafts.md): Socket threads draft the replies to hot reads, and the core checks them.
 - [gateway-copies](gateway-copies.md): A gateway keeps a copy of a hot board exact, by one pull for each batch of reads.
 - [pulls](pulls.md): A copy has several pulls under way, and updates may pass the reads that wait for them.
+- [cheap-marks](cheap-marks.md): Edges' marks join bundles, and all replies share the ring's bytes.
 - [chains](chains.md): A copy passes pages on while it is being filled, and one that is behind gets fewer packets.
 - [gateway-path](gateway-path.md): Short reads go under request IDs, so that pipelined writes need not wait for them.
 - [overload](overload.md): A crowd is refused, and a bulk job is held back.
