@@ -74,6 +74,8 @@ const (
 	// shortMemory replaces that while fewer threads would do, and could spin. One stall would otherwise leave a node
 	// with four that sleep, and twice the p99, for ten seconds (journal/stages.md).
 	shortMemory = 500 * time.Millisecond
+	// A backup is busy for backupDelay before it spins. When a load begins, its primary thus has first call on the idle cores.
+	backupDelay = time.Second
 )
 
 // MostThreads returns the most socket threads that so many cores have a use for. More would outrun any main thread.
@@ -124,6 +126,8 @@ type policy struct {
 	rememberedAt time.Time
 	// manyNeededAt is when it last needed more threads than may spin.
 	manyNeededAt time.Time
+	// noBackupAt is when it was last idle, or had clients.
+	noBackupAt time.Time
 	// meanWork covers the last ten windows or so. Those without clients count as idle.
 	meanWork float64
 	// meanMain is the main thread's own work in that time, as a backup too.
@@ -182,7 +186,7 @@ func (p *policy) decide(now time.Time, w work, s share) {
 	p.Assisted = s.idle >= idleToAssist
 	p.meanWork += (w.forClients() - p.meanWork) / 10
 	p.meanMain += (w.main - p.meanMain) / 10
-	backupSpins := p.mayBackupSpin(s)
+	backupSpins := p.mayBackupSpin(now, s)
 	p.Spins = p.meanWork >= workToSpin && s.cores >= coresToSpin
 	maySpin := min(mostSpinning, int(s.cores+slack)-coresBesideSockets)
 	if s.spare >= stillNeeded(p.SocketsSpin)*ampleIdle { // backups that spin make the share smaller
@@ -196,9 +200,12 @@ func (p *policy) decide(now time.Time, w work, s share) {
 }
 
 // mayBackupSpin spares each commit two wake-ups. They would also queue the backup behind a primary on the same machine.
-func (p *policy) mayBackupSpin(s share) bool {
+func (p *policy) mayBackupSpin(now time.Time, s share) bool {
 	needed := stillNeeded(p.Spins)
-	return p.meanWork < p.meanMain/2 && p.meanMain >= needed*backupWorkToSpin && s.spare >= needed*ampleIdle
+	if isBusyBackup := p.meanWork < p.meanMain/2 && p.meanMain >= needed*backupWorkToSpin; !isBusyBackup {
+		p.noBackupAt = now
+	}
+	return now.Sub(p.noBackupAt) >= backupDelay && s.spare >= needed*ampleIdle
 }
 
 // stillNeeded returns the part of what it takes to begin spinning that is needed now.

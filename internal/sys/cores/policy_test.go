@@ -174,9 +174,17 @@ func TestBusyBackupSpinsOnlyOnCoresThatNobodyWants(t *testing.T) {
 		{"after the load", 5, 8, work{main: 0.01}, false},
 	} {
 		m.share = shareOf(cpu.Use{Own: 0.5, Idle: step.idle, All: 8}, 0, step.limit)
-		if m.run(time.Second, step.offered); m.Spins != step.want || m.SocketsSpin {
+		if m.run(2*backupDelay, step.offered); m.Spins != step.want || m.SocketsSpin {
 			t.Errorf("%s, the plan is %+v", step.what, m.Plan)
 		}
+	}
+}
+
+func TestBackupLeavesTheIdleCoresToItsPrimaryWhenALoadBegins(t *testing.T) {
+	m := model{share: share{cores: 8, spare: 7}}
+	m.run(time.Second, work{})
+	if m.run(backupDelay/2, work{main: 0.5}); m.Spins {
+		t.Fatal("it spins at once")
 	}
 }
 
