@@ -39,7 +39,7 @@ The goroutine reads a shown edition, as any reader does, and so knows exactly ho
 For that the chains of moves now reach 8,192 back. Older findings are refused. Nothing depends on the entries themselves, which may never commit. Without the check of later moves, three tests fail, among them `TestLookingAheadChangesNoReply`.
 Four million updates through a killed and then a paused primary left every score right.
 
-It costs 0.4 µs on the tree's goroutine to save the core about 0.3, and 170 KB more for each shared set of over 4,096 members.
+It costs 0.4 µs on the tree's goroutine to save the core about 0.3, and 150 KB more for each shared set of over 4,096 members.
 
 ## Each change by itself
 
