@@ -90,7 +90,7 @@ func TestManyLongReadsOnOneLinkAreAllServed(t *testing.T) {
 	t.Parallel()
 	const reads, length = 1000, 1500
 	cluster := testcluster.Start(t, testcluster.Options{})
-	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds()}, Clients: conn.Config{Loops: 1}})
+	address := start(t, Config{Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience}, Clients: conn.Config{Loops: 1}})
 	user := connect(t, address)
 	user.script(fmt.Sprintf("RPUSH list%s => :%d", strings.Repeat(" x", length), length))
 	user.script(slices.Repeat([]string{"LINDEX list 0 => \"x\""}, 200)...) // so that it expects short replies
@@ -122,7 +122,7 @@ func TestLongPopGoesOnAtANodeThatHoldsThePopsBehindIt(t *testing.T) {
 	for i := 0; len(primaries) < len(cluster.Nodes) && i < 100; i++ {
 		if key := fmt.Sprint("jobs", i); !slices.Contains(primaries, cluster.Primary(key)) {
 			pops, primaries = append(pops, fmt.Sprint("LPOP ", key, " ", count)), append(primaries, cluster.Primary(key))
-			u.pushLong(key, count)
+			pushLong(t, cluster, key, count)
 		}
 	}
 	u.send(pops...)
@@ -148,11 +148,11 @@ func TestPipelineOfLongPopsDoesNotWaitForItself(t *testing.T) {
 		}
 	}
 	for name, address := range map[string]string{"the gateway": gateway, "the node": node.Addr} {
-		pusher, u := connect(t, gateway), connect(t, address)
+		again, u := connect(t, gateway), connect(t, address)
 		var pops []string
 		for _, key := range slices.Concat(keys[:1], keys) {
 			pops = append(pops, fmt.Sprint("LPOP ", key, " ", count))
-			pusher.pushLong(key, count)
+			pushLong(t, cluster, key, count)
 		}
 		u.send(pops...)
 		for _, pop := range pops {
@@ -165,7 +165,7 @@ func TestPipelineOfLongPopsDoesNotWaitForItself(t *testing.T) {
 				t.Fatalf("at %s, %s returned %.100s", name, pop, got)
 			}
 			defer func() {
-				if pusher.send(pop); len(pusher.read().Elements) != count {
+				if again.send(pop); len(again.read().Elements) != count {
 					t.Errorf("%s was redirected, and its elements are gone", pop)
 				}
 			}()

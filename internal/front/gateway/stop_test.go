@@ -42,10 +42,11 @@ func stopPastGrace(t *testing.T, process *testcluster.Process) (awaitEnd func())
 	return beginStop(t, process)
 }
 
-// pushLong pushes ten at a time. On a slow disk, a commit for each would use up the connection's whole time.
-func (u *user) pushLong(key string, count int) {
+// pushLong pushes ten at a time, with a patient client. On a busy machine that can take longer than a gateway allows.
+func pushLong(t *testing.T, cluster *testcluster.Cluster, key string, count int) {
+	pusher := sample.Connect(t, cluster)
 	for ; count > 0; count -= 10 {
-		u.script("RPUSH " + key + strings.Repeat(" "+strings.Repeat("x", 256<<10), min(count, 10)) + " => :...")
+		sample.Do(t, pusher, "RPUSH", key, slices.Repeat([]string{strings.Repeat("x", 256<<10)}, min(count, 10)))
 	}
 }
 
@@ -59,8 +60,7 @@ func TestStopWaitsForTheReaderOfAPop(t *testing.T) {
 			t.Parallel()
 			const count = 60
 			cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{testcluster.SteadyPrimaries}})
-			pusher := connect(t, cluster.Gateway.Addr)
-			pusher.pushLong("jobs", count)
+			pushLong(t, cluster, "jobs", count)
 			process := server(cluster)
 			popper := connect(t, process.Addr)
 			popper.send(fmt.Sprint("LPOP jobs ", count))
@@ -146,7 +146,7 @@ func TestStopOfANodeWaitsForARangeThatTheGatewayIsFetching(t *testing.T) {
 	const count = 120 // more than the sockets' buffers hold
 	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{testcluster.SteadyPrimaries}})
 	u := connect(t, cluster.Gateway.Addr)
-	u.pushLong("log", count)
+	pushLong(t, cluster, "log", count)
 	u.send("LRANGE log 0 -1")
 	u.awaitReply()
 	awaitEnd := stopPastGrace(t, cluster.Primary("log"))
@@ -162,7 +162,7 @@ func TestStopOfANodeWaitsForWhatABlockHasTaken(t *testing.T) {
 	const count = 60
 	cluster := testcluster.Start(t, testcluster.Options{Gateway: true, Env: []string{testcluster.SteadyPrimaries}})
 	u := connect(t, cluster.Gateway.Addr)
-	u.pushLong("jobs", count)
+	pushLong(t, cluster, "jobs", count)
 	u.script("MULTI => +OK", "PING => +QUEUED", fmt.Sprint("LPOP jobs ", count, " => +QUEUED"))
 	u.send("EXEC")
 	u.awaitReply()
