@@ -31,6 +31,17 @@ Each node had a network namespace whose output was capped at 20 MB/s, with no de
 
 About 4 s of the 14 went on forming the chains, since a filler asks four random peers ten times a second. That does not grow with the board. So we expect 20 to 30 s at full size, where one edge alone took 15 to 32. It has not run on a cluster.
 
+With 8 edges, 1 million members and 5 MB/s, the limit was 3.9 s. In three alternating runs the seventh edge had all members after **12.1, 12.0 and 12.2 s before, and 5.0, 4.8 and 4.9 after.**
+
+| a fault early in that fill, one run each | the last of the others, s |
+| --- | --- |
+| An edge is killed | 6.4 |
+| One's link is cut to a tenth | 10.3 |
+| One is paused for good | 9.4 |
+
+The simulator's fillers take pages from each other in any phase. In 4,000 seeds no answer was wrong. Two end in "a read is lost without cause", as seed 2337 did before this change.
+In the one that we traced, the read came just after a forced recovery and behind one that the recovery had cost its answer, which the check does not count as a cause.
+
 ## What failed
 
 The first build took 70 s for 32 edges at 8 MB/s, where five rounds would take 53. Its fillers changed their sources all the time, and each change stalls those behind.
