@@ -39,6 +39,26 @@ It asks for its edges twice a second while it has any, where it asked every 2 s.
 And it takes back the requests that have waited 100 ms at an edge that is no longer named, if all can be sent again. Otherwise new ones would wait for that backlog.
 
 
+## Gains
+
+Eight edges and three replicas shared 6 or 8 cores of a 32-core machine with their generator, at 12,000 operations a second from 200 game servers. One edge was stopped and continued by signals, from the fourth second of twelve.
+Each cell has three alternating runs of f98c7edf and the new build. The host withheld much CPU in the first pair, above all from the old build. No run had an error or a wrong score.
+
+| the median second's update p99, ms, from 3 s into the fault | before | after | the edge rested after, s |
+| --- | --- | --- | --- |
+| No fault: the seconds before it | 129 to 167 in the first run, then 4 to 8 | 4 to 13 | |
+| Stopped for 170 ms in 200, Go clients | 340, 156, 154 | 6, 4, 5 | 1.5, 1.6, 1.9 |
+| The same, imitated stock clients | 344, 161, 169 | 5, 4, 5 | 1.5, 1.4, 1.9 |
+| A source of others, stopped for 100 ms in 150 | 170, 89, 96 | 4, 3, 4 | 2.0, 1.6, 1.9 |
+| Stopped for 20 ms in 30 | 86, 23, 23 | 24, 23, 23 | Never |
+| On one core with twelve busy loops | 69, 7, 6 | 7, 8, 9 | It fell silent, and was closed in both builds |
+| Every edge stopped at random, for about 150 ms in 1,650 | 180, 142, 167 | 156, 139, 170 | One rested in two runs, after 4.5 and 6.9 |
+
+So pauses of 20 ms stay under the limit, and when all edges stall, an unlucky one may rest for no gain. The Go client's three changes and the kept copy were tested, but not timed apart. The trigger for a lost copy was tested only with scripted reports.
+
+**The Go client can leave sooner by itself, and where all edges stall that is the larger gain.** It leaves an edge that ignores a `PING` after four times `QuietAfter`, which is 400 ms. With `QuietAfter` at 12 ms, the whole run's p99 in the last row fell from 147, 127 and 157 ms to 50, 50 and 45, and the old build gained as much.
+The default stays, since nothing bounds how many clients leave at once, and after two edges they turn to the primary. It has not been tried on edges that are near their limit.
+
 ## Wrong guesses
 
 - The first version forgot an edge once it was closed. On a very busy machine, one beside twelve busy loops fell silent for over 3 s at a time, and opened again after each. Its record is now kept for a minute.

@@ -35,3 +35,16 @@ It misses a host that starves just the one processor on which the core stays, if
 
 Partitions still return to their preferred node after its probation, since the balancer's plan and an operator's pin rely on that.
 
+## Gains
+
+Three nodes and their generator shared 11 cores of a 32-core machine, with pipelined updates that saturate the core. From the fourth second of fourteen, a process was stopped for about 1 ms in every 4, which is too short for `Frozen`.
+These are three alternating runs of f98c7edf and the new build. The host withheld much CPU in the old build's first. No run had an error or a wrong score.
+
+| thousands of updates a second, before the fault and in the last three seconds | before | after | handovers |
+| --- | --- | --- | --- |
+| The primary is starved | 96 and 67, 211 and 144, 194 and 151 | 217 and 211, 221 and 213, 204 and 223 | None before. Now one, after 5.1, 3.1 and 5.3 s |
+| All three are | 96 and 63, 213 and 136, 186 and 133 | 204 and 148, 207 and 143, 217 and 157 | None |
+
+**Signals are not a host,** so the trials have yet to meet real stolen time. The three changes for fewer handovers have tests, but no measured gain: in two runs of 40 s on a crowded machine, neither build barred a node. Whether they lessen the 388 takes 200 nodes.
+
+The test of a slow disk failed once, on a machine so overloaded that the controllers kept losing their leader. We infer that the peers' disks were slow too, which makes 400 ms a slight limp. So a large excess now counts in full, however high the limit.

@@ -21,6 +21,8 @@ const (
 	// A handover has a cost too, so a limp must also have done leastHarm: its time, weighted by how many times its limit the excess was.
 	// A grave one has that with its evidence. One that is a third over its limit takes 2 s, and most of those end sooner.
 	leastHarm = 7 * Period
+	// Where the peers are slow too, the limit is high, and an excess of graveMargins times the sign's margin weighs as much.
+	graveMargins = 4
 )
 
 const (
@@ -74,7 +76,8 @@ func (m *Monitor) Examine(now time.Duration, sample Sample, links []*Link) {
 		case level == unmeasured || !known || standsOut && !harms:
 			m.weigh(sign, -sample.Length/blindFading)
 		case standsOut:
-			m.harm[sign] = min(m.harm[sign]+time.Duration((level/most-1)*float64(min(sample.Length, mostPerPeriod))), leastHarm)
+			excess := (level - most) / min(most, graveMargins*limit.margin)
+			m.harm[sign] = min(m.harm[sign]+time.Duration(excess*float64(min(sample.Length, mostPerPeriod))), leastHarm)
 			m.weigh(sign, min(sample.Length, mostPerPeriod))
 		default:
 			m.weigh(sign, -sample.Length)

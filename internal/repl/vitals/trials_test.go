@@ -87,6 +87,17 @@ func TestASlightLimpCountsOnlyOnceItHasLasted(t *testing.T) {
 	c.expectLimped(t, clustermap.SlowDisk)
 }
 
+func TestALargeExcessCountsAtOnceBesideSlowPeers(t *testing.T) {
+	c := newCluster(3)
+	for _, n := range c.nodes {
+		n.sample.SyncWait = 120 * ms
+	}
+	c.pass(time.Second)
+	c.nodes[0].sample.SyncWait = 400 * ms
+	c.pass(time.Second)
+	c.expectLimped(t, clustermap.SlowDisk)
+}
+
 func TestAnIdlePeerThatIsAsStarvedIsNoBetter(t *testing.T) {
 	c := newCluster(7)
 	odd, idle := c.nodes[0], c.nodes[1]
