@@ -287,3 +287,8 @@ Filling the edges took 83 s, and the move 31.
 
 **The slowest updates waited for the primary's core,** which was 82% busy on average, so that each peak left a backlog. The slowest reads were probably at the starved edges, none of which was barred.
 Nearly all the refusals came before the first fault. An echo that we had sent to the primary by mistake had got it barred, and the board had gone to the one backup whose host then withheld two cores. It stayed there for 35 s.
+
+## The event with resting edges and a lighter core
+
+**The question.** Slow edges now rest, marks and updates cost the core less, and fills pass down a chain. Do those bring an update's p99 within twice the limit, and does the whole event then hold for 15 minutes, with a killed edge, a killed primary and a move?
+Only separate machines starve one by one, and one machine can't hold the 32 copies. The layout is the last one's.
