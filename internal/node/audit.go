@@ -24,12 +24,12 @@ import (
 // logs a call.Audit. Each replica that applies it takes a digest of its copy in
 // the background, and sends the others one frame of varints:
 //
-//	partition | epoch | sequence number | digest | origin [| miscounts | digest of other keys] [| the digest's parts]
+//	partition | epoch | sequence number | digest | origin [| miscounts | digest of other keys] [| stamp] [| the digest's parts]
 //
 // The origin is the sender, unless its copy came by a snapshot and has not been through an audit at which three
 // machines agreed. Then it is the origin that the snapshot named, since a copy and its source share one vote.
 // A replica that finds itself outvoted is quarantined, and so gets a fresh copy. oldhashes.go says when the two after the origin
-// are sent. The parts are sent from Level6 on, and serve only to explain a difference.
+// are sent. The parts are sent from Level6 on, and serve only to explain a difference. The stamp is that of the auditID.
 const purposeDigest peer.Purpose = "digest"
 
 const (
@@ -87,7 +87,7 @@ func (a *auditor) Apply(p clustermap.PartitionID, entry *call.Entry, c *call.Cal
 	default:
 		a.running++
 		a.digesting[p]++
-		go a.digest(p, n.originOf(p), a.Snapshot(p)) // closing the store ends it
+		go a.digest(p, auditIDOf(entry, n.store.Partition(p).Settings().Level), n.originOf(p), a.Snapshot(p)) // closing the store ends it
 	}
 	return progress, nil
 }
@@ -137,8 +137,8 @@ func (a *auditor) propose(p clustermap.PartitionID) (done bool) {
 	return done
 }
 
-func (a *auditor) digest(p clustermap.PartitionID, origin clustermap.NodeID, taken *snapshot.Snapshot) {
-	n, at := a.node, taken.Position()
+func (a *auditor) digest(p clustermap.PartitionID, at auditID, origin clustermap.NodeID, taken *snapshot.Snapshot) {
+	n := a.node
 	a.workers <- struct{}{}
 	digest, hashes, err := examine(taken)
 	<-a.workers
@@ -160,10 +160,13 @@ func (a *auditor) digest(p clustermap.PartitionID, origin clustermap.NodeID, tak
 		n.logger.Debug("an audit ended early", "partition", p, "error", err)
 		return
 	}
-	n.logger.Debug("took a digest", "partition", p, "position", at, "digest", digest)
+	n.logger.Debug("took a digest", "partition", p, "position", at.Position, "digest", digest)
 	m, frame := n.Map(), wire.AppendUint(nil, uint64(p), uint64(at.Epoch), uint64(at.Seq), digest, uint64(origin))
 	if hashes != nil {
 		frame = wire.AppendUint(frame, hashes.Miscounts, hashes.OtherKeys)
+	}
+	if at.stamp != 0 {
+		frame = wire.AppendUint(frame, at.stamp)
 	}
 	if m.Level >= clustermap.Level6 {
 		frame = wire.AppendUint(frame, parts[:]...)
@@ -199,7 +202,7 @@ func (a *auditor) receive(from clustermap.Member, conn *peer.Conn) error {
 	}
 	in := wire.NewReader(frame)
 	p := clustermap.PartitionID(in.Uint())
-	at := clustermap.Position{Epoch: clustermap.Epoch(in.Uint()), Seq: clustermap.Seq(in.Uint())}
+	at := auditID{Position: clustermap.Position{Epoch: clustermap.Epoch(in.Uint()), Seq: clustermap.Seq(in.Uint())}}
 	digest, origin := in.Uint(), clustermap.NodeID(in.Uint())
 	var rest []uint64
 	for in.Len() > 0 && in.Err() == nil {
@@ -208,6 +211,9 @@ func (a *auditor) receive(from clustermap.Member, conn *peer.Conn) error {
 	var parts *snapshot.Parts
 	if start := len(rest) - len(parts); start >= 0 {
 		rest, parts = rest[:start], (*snapshot.Parts)(rest[start:])
+	}
+	if len(rest)%2 == 1 {
+		at.stamp = rest[len(rest)-1]
 	}
 	var hashes *snapshot.HashFindings
 	if len(rest) >= 2 {
@@ -230,7 +236,7 @@ func (n *Node) originOf(p clustermap.PartitionID) clustermap.NodeID {
 }
 
 // vote records a digest, and judges this node's copy once enough have come.
-func (a *auditor) vote(p clustermap.PartitionID, at clustermap.Position, voter, origin clustermap.NodeID, digest uint64, hashes *snapshot.HashFindings) {
+func (a *auditor) vote(p clustermap.PartitionID, at auditID, voter, origin clustermap.NodeID, digest uint64, hashes *snapshot.HashFindings) {
 	n, m, b := a.node, a.node.Map(), a.ballots.open(p, at)
 	b.digests[voter], b.origins[voter] = digest, origin
 	if hashes != nil {
@@ -260,7 +266,7 @@ func (a *auditor) vote(p clustermap.PartitionID, at clustermap.Position, voter, 
 	a.disputed++
 	most := slices.Max(slices.Collect(maps.Values(support)))
 	outvoted := support[own] < most
-	n.logger.Error("replicas hold different data", "partition", p, "position", at, "this_copy_is_outvoted", outvoted,
+	n.logger.Error("replicas hold different data", "partition", p, "position", at.Position, "this_copy_is_outvoted", outvoted,
 		"differing_parts", b.differences(n.self.Node), "own_parts", fmt.Sprintf("%x", b.parts[n.self.Node]))
 	switch {
 	case outvoted:

@@ -6,12 +6,28 @@ import (
 	"strings"
 
 	"lanternfall.example/tallow/internal/data/snapshot"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 )
 
+// An auditID names the entry of an audit. Its position alone would not: a cluster that becomes
+// a standby takes its source's entries at the positions of its own, whose digests may still be about.
+type auditID struct {
+	clustermap.Position
+	// stamp is made of the entry's time and seed, or zero below Level7.
+	stamp uint64
+}
+
+func auditIDOf(entry *call.Entry, level clustermap.Level) auditID {
+	if level < clustermap.Level7 {
+		return auditID{Position: entry.Position}
+	}
+	return auditID{entry.Position, uint64(entry.Time) ^ uint64(entry.Seed)<<32}
+}
+
 // ballot collects the digests of one audit.
 type ballot struct {
-	at      clustermap.Position
+	at      auditID
 	digests map[clustermap.NodeID]uint64
 	// origins names, for each voter, the node that its data comes from.
 	origins map[clustermap.NodeID]clustermap.NodeID
@@ -29,7 +45,7 @@ const openBallots = 4
 type ballotBox map[clustermap.PartitionID][]ballot
 
 // open returns an audit's ballot. A new one displaces the oldest if there are too many.
-func (box ballotBox) open(p clustermap.PartitionID, at clustermap.Position) ballot {
+func (box ballotBox) open(p clustermap.PartitionID, at auditID) ballot {
 	ballots := box[p]
 	if i := slices.IndexFunc(ballots, func(b ballot) bool { return b.at == at }); i >= 0 {
 		return ballots[i]
@@ -40,8 +56,8 @@ func (box ballotBox) open(p clustermap.PartitionID, at clustermap.Position) ball
 }
 
 // close forgets an audit and all before it. Their verdicts could condemn a copy that this one has had replaced.
-func (box ballotBox) close(p clustermap.PartitionID, at clustermap.Position) {
-	box[p] = slices.DeleteFunc(box[p], func(b ballot) bool { return !at.Less(b.at) })
+func (box ballotBox) close(p clustermap.PartitionID, at auditID) {
+	box[p] = slices.DeleteFunc(box[p], func(b ballot) bool { return !at.Less(b.at.Position) })
 }
 
 // differences names the parts in which some copy is known to differ from a node's.

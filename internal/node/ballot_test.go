@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lanternfall.example/tallow/internal/data/snapshot"
+	"lanternfall.example/tallow/internal/proto/call"
 	"lanternfall.example/tallow/internal/proto/clustermap"
 	"lanternfall.example/tallow/internal/proto/control"
 )
@@ -78,7 +79,7 @@ func TestOnlyOneBackupYieldsAfterATieAndOnlyOverHashes(t *testing.T) {
 		"another primary has begun": {func(_ ballot, p *clustermap.Partition) { p.Epoch++ }, 0},
 	} {
 		m := &clustermap.Map{Nodes: []*clustermap.Node{{Machine: "m1"}, {Machine: "m2"}, {Machine: "m3"}}}
-		b, p := ballotBox{}.open(0, clustermap.Position{}), &clustermap.Partition{Leader: clustermap.Member{Node: 1}}
+		b, p := ballotBox{}.open(0, auditID{}), &clustermap.Partition{Leader: clustermap.Member{Node: 1}}
 		for node := clustermap.NodeID(1); node <= 3; node++ {
 			p.Replicas, p.InSync = append(p.Replicas, clustermap.Replica{Node: node}), append(p.InSync, clustermap.Member{Node: node})
 			b.digests[node], b.hashes[node] = uint64(node), snapshot.HashFindings{}
@@ -95,19 +96,35 @@ func TestOnlyOneBackupYieldsAfterATieAndOnlyOverHashes(t *testing.T) {
 // One backup has then given up its copy, so to empty another node would leave one.
 func TestStatusAsksToEmptyNoNodeWhileATieMendsItself(t *testing.T) {
 	for otherKeys, advice := range []string{"and wait", "empty the node that is wrong"} {
-		n := &Node{self: clustermap.Member{Node: 1}, logger: slog.New(slog.DiscardHandler)}
-		p := &clustermap.Partition{Leader: n.self}
-		for node := clustermap.NodeID(1); node <= 3; node++ {
-			p.Replicas, p.InSync = append(p.Replicas, clustermap.Replica{Node: node}), append(p.InSync, clustermap.Member{Node: node})
-		}
-		n.clusterMap.Store(&clustermap.Map{Nodes: []*clustermap.Node{{Machine: "m1"}, {Machine: "m2"}, {Machine: "m3"}}, Partitions: []*clustermap.Partition{p}})
-		a := newAuditor(n)
-		a.vote(0, clustermap.Position{}, 1, 1, 11, &snapshot.HashFindings{})
-		a.vote(0, clustermap.Position{}, 2, 2, 12, &snapshot.HashFindings{})
-		a.vote(0, clustermap.Position{}, 3, 3, 13, &snapshot.HashFindings{OtherKeys: uint64(otherKeys)})
+		a := newAuditorOfThree()
+		a.vote(0, auditID{}, 1, 1, 11, &snapshot.HashFindings{})
+		a.vote(0, auditID{}, 2, 2, 12, &snapshot.HashFindings{})
+		a.vote(0, auditID{}, 3, 3, 13, &snapshot.HashFindings{OtherKeys: uint64(otherKeys)})
 		var found control.Findings
 		if a.findDisputes(&found); len(found.Problems) != 1 || !strings.HasSuffix(found.Problems[0], advice) {
 			t.Errorf("status says %q, want %q", found.Problems, advice)
 		}
+	}
+}
+
+// newAuditorOfThree returns that of node 1, which leads the one partition.
+func newAuditorOfThree() *auditor {
+	n := &Node{self: clustermap.Member{Node: 1}, logger: slog.New(slog.DiscardHandler)}
+	p := &clustermap.Partition{Leader: n.self}
+	for node := clustermap.NodeID(1); node <= 3; node++ {
+		p.Replicas, p.InSync = append(p.Replicas, clustermap.Replica{Node: node}), append(p.InSync, clustermap.Member{Node: node})
+	}
+	n.clusterMap.Store(&clustermap.Map{Nodes: []*clustermap.Node{{Machine: "m1"}, {Machine: "m2"}, {Machine: "m3"}}, Partitions: []*clustermap.Partition{p}})
+	return newAuditor(n)
+}
+
+func TestAStandbysOwnAuditIsNotCountedWithItsSourcesAtThatPosition(t *testing.T) {
+	a, position := newAuditorOfThree(), clustermap.Position{Epoch: 1, Seq: 3}
+	own := auditIDOf(&call.Entry{Position: position, Time: 1000}, clustermap.NewestLevel)
+	pulled := auditIDOf(&call.Entry{Position: position, Time: 1001}, clustermap.NewestLevel)
+	a.vote(0, own, 3, 3, 7, nil)
+	a.vote(0, pulled, 2, 2, 13, nil)
+	if a.vote(0, pulled, 1, 1, 13, nil); a.disputed != 0 {
+		t.Error("the replicas are found to differ")
 	}
 }
