@@ -110,7 +110,7 @@ The first few were at a load of 200 to 900 on 32 cores.
 - Seed 35184372090430 of `TestSeedsWithAHome`, one of 3,000 at 6d430e05, leaves two partitions sealed until an operator forces them. The controllers had them in doubt (R15), and a witness then lost its disk. `mayLackWitnesses` does not allow for that.
 - Seeds 9953 and 26868 of blocksim's `TestMatches` make no progress in time. In the first, matches with three boards and different pivots keep closing cycles, and each takes [a timer of 200 ms](open-shares.md#what-stands-in-the-way) to end. It passes without [lone shares](lone-shares.md), and it is not known whether those make such cycles likelier. The second fails without them too.
 - At a load of 400 to 900, `TestEdgesThroughEachFault` met controllers without a leader, `TestRequestsAreHeldDuringAFailover` and `TestRollingRestartShowsAStockClientNoError` got `UNKNOWN`, and two of the gateway's tests of functions got `CLUSTERDOWN` for a script across slots. All look like starvation, and none was changed. Release 0.5.0 gives the last three errors too when its nodes are paused.
-- At a load of 500 to 1,300, with every process also stopped for up to 0.2 s now and then, controllers went without a leader for so long that `standby follow` gave up, and failovers outlasted a gateway's 4 s in two tests of libraries. `standby promote` once found no short lag in 20 s. `TestAShortAuditIntervalLeavesNoPartitionOut` counted 763 verdicts of the 771 that it needs; it allows them a lag of only a second.
+- At a load of 500 to 1,300, with every process also stopped for up to 0.2 s now and then, controllers went without a leader for so long that `standby follow` gave up, and failovers outlasted a gateway's 4 s in two tests of libraries. `standby promote` twice found no lag under 3 s in 20 s, so two tests now repeat it after that one refusal. `TestAShortAuditIntervalLeavesNoPartitionOut` counted 763 verdicts of the 771 that it needs; it allows them a lag of only a second.
 - A lone `ONCE ZINCRBY` once got `UNKNOWN` after 0.2 s, in a handover with edges.
 - `survives_zone_loss` is briefly false during moves.
 - `import --follow` reported a differing key in one of 37 runs. [T43](bugs/T43.md) may be the cause.

@@ -55,6 +55,21 @@ func (r *region) follow(source *region, flags ...string) {
 	}
 }
 
+// takeOver switches to this region. On a slow machine it may lag by over 3 s, and the switch then rightly does not begin.
+// Only that refusal is followed by another try.
+func (r *region) takeOver() {
+	r.t.Helper()
+	testcluster.Eventually(r.t, func() error {
+		_, err := r.Run("standby", "promote")
+		if err != nil && !tooFarBehind.MatchString(err.Error()) {
+			r.t.Fatal(err)
+		}
+		return err
+	})
+}
+
+var tooFarBehind = regexp.MustCompile(`has waited \S+ to be close behind a source that serves: .*; nothing has changed`)
+
 // awaitInstant waits until a standby has all that was acknowledged before the call.
 func (r *region) awaitInstant() {
 	r.t.Helper()
@@ -311,7 +326,7 @@ func TestStandbyOutlastsACutLink(t *testing.T) {
 	if standby.bases() == before {
 		t.Error("the standby has caught up without a base")
 	}
-	standby.MustRun("standby", "promote")
+	standby.takeOver()
 	s.region.Store(standby.client)
 	s.end()
 	s.expectExact(standby)
@@ -389,10 +404,11 @@ func TestSwitchThereAndBackLosesAndCopiesNothing(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+		ctx, cancel := context.WithCancel(t.Context())
 		popped := make(chan error)
 		go func() { _, err := from.client.Do(ctx, "BLPOP", "jobs", 0); popped <- err }()
-		to.MustRun("standby", "promote")
+		to.takeOver()
+		time.AfterFunc(testcluster.Patience/2, cancel) // well before the client's own timeout could end a wait
 		s.region.Store(to.client)
 		if err := <-popped; err == nil || ctx.Err() != nil {
 			t.Errorf("a worker at the old source is left waiting: %v", err)
