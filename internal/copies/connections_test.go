@@ -167,10 +167,13 @@ func (w *world) handBack(o *order, fate Fate) {
 	}
 }
 
+// drain lets a read be lost for an upset that came after an earlier command, since it is handed back behind that one (F4).
 func (w *world) drain(c *connection) {
+	hasCause := false
 	c.lane.Drain(func(o *order, fate Fate) {
+		hasCause = hasCause || o.upsets != w.upsets
 		switch o.hasFailed = fate != Relay; {
-		case fate == Passed && o.upsets == w.upsets:
+		case fate == Passed && !hasCause:
 			w.fault = errors.Join(w.fault, errors.New("a read is lost without cause"))
 		case fate == Passed:
 			w.seen["a read that is lost"]++
