@@ -1,6 +1,7 @@
 # Pinned threads, and backups that spin
 
 **Decision:** a busy backup's main thread spins while its machine has cores to spare. Each thread that spins keeps the core that it is on, and the node's other threads keep off all cores that are never idle (`sys/cores/layout.go`).
+**The finale's p99 is now 1.4 to 1.8 ms, within twice its floor. The goal of three times Valkey's rate is missed, at about 1.5.**
 
 ## The problem
 
@@ -52,6 +53,33 @@ Flipped within one run, with cores assigned from outside, pins took 0.83 / 2.21 
 
 **The price is 1.3 cores** at the two backups together. They spin only on cores that were idle, and never under a CPU quota.
 
+## Beside 0.5.0 and Valkey
+
+These took turns on one machine, with the generator of 0.5.0, for 8 s at each rate. 9de410ad also has other changes, which make an update cheaper for the core. Every score was exact.
+
+| a second | 0c1cd5c5 | 9de410ad | Valkey 9.1, one run of 6 s |
+| --- | --- | --- | --- |
+| 30,000 | 0.81 / 1.90, 0.85 / 2.54, 0.83 / 2.30 | 0.74 / 1.51, 0.69 / 1.39, 0.66 / 1.55 | 0.24 / 1.05 |
+| 75,000 | 1.16 / 8.0, 1.28 / 6.1, 1.30 / 9.5 | 0.98 / 5.5, 0.97 / 3.8, 0.78 / 2.4 | Not run. Its p99 was 6.8 at 55,000, and 17 at 65,000 |
+
+One run of `scripts/failover.sh` with 9de410ad had a p99 of 5.5 ms over its kill and move, a longest gap of 29 ms, and no error.
+
+The stage "connection" typically took 25 to 28 µs, against 27 to 31, so that part of [the fixes' cost](cost-of-fixes.md#the-first-fixes-after-050) is won back.
+The counted work is not: for a score update it is 1% above 0.5.0's, and for `GET` and `SET` 1 to 5%. Counted by function, `GET`'s excess is some fifty calls of small functions, most of which test one flag, and each counts as 10 ns. We left those.
+
+## The highest rate
+
+It lies between 80,000 and 100,000 a second, and Valkey's between 55,000 and 65,000. These are p99s from one run of 5 s each, on another machine.
+
+| socket threads | 80,000 | 100,000 |
+| --- | --- | --- |
+| **Two that spin, as built** | 6.3 | 24 |
+| Four that sleep, beside backups that spin | 9.3 | 44 |
+| `--socket-threads 4`, with which no main thread spins | 15 | 19 |
+
+Peaks double the rate. In a traced run at 80,000, a slow update waited 7.7 of its 10.9 ms for the two socket threads, which were running. With four at 100,000, it waited 13 of 30 ms for a core that was running, and 6 in run queues, and only 1.3 cores were idle on average.
+Three times Valkey's rate would be peaks of 360,000 a second. At these costs that takes over twice the 8 cores. The socket threads' profile is flat: about a fifth is sending, a fifth reads, and a fifth dispatch.
+
 ## The design
 
 [cores.md](cores.md) had claimed cores, which [socket-threads.md](socket-threads.md) took out. This design is smaller, and mends that one's faults.
@@ -63,6 +91,7 @@ Flipped within one run, with cores assigned from outside, pins took 0.83 / 2.21 
 | One goroutine sets all affinities | Go moves a goroutine to another thread several times a second. The busy ones only note their thread's number |
 | One thread is never pinned | It shows which cores the operator allows, so `taskset --all-tasks` still works. A node that restarts itself takes its cores from it |
 | All pins end if a thread is queued for a quarter of 200 ms, if the shared cores fill up, or if other threads begin to spin | A takeover or a busy neighbour then meets the kernel's usual balancing |
+| A backup is busy for a second before it spins | In traces of a load's start, the primary had one socket thread for about a second while its backups spun. This rule was not timed by itself |
 | The others need two cores | On four cores a primary with two socket threads is not pinned. That layout was not timed |
 
 ## What failed

@@ -1,7 +1,7 @@
 # Socket threads that follow the load, and no claimed cores
 
 **Decision:** a node has up to 16 event loops, and runs them on its main thread or on 1, 2, 4, 8 or 16 socket threads. It sets no affinity.
-This replaces the claims of [cores.md](cores.md), which last ran in `ef07051`.
+This replaces the claims of [cores.md](cores.md), which last ran in `ef07051`. [Threads that spin are pinned again](pinned-threads.md).
 
 ## The problem
 
