@@ -160,7 +160,7 @@ func (a *auditor) digest(p clustermap.PartitionID, at auditID, origin clustermap
 		n.logger.Debug("an audit ended early", "partition", p, "error", err)
 		return
 	}
-	n.logger.Debug("took a digest", "partition", p, "position", at.Position, "digest", digest)
+	n.logger.Debug("took a digest", "partition", p, "position", at.Position, "digest", digest, "stamp", at.stamp)
 	m, frame := n.Map(), wire.AppendUint(nil, uint64(p), uint64(at.Epoch), uint64(at.Seq), digest, uint64(origin))
 	if hashes != nil {
 		frame = wire.AppendUint(frame, hashes.Miscounts, hashes.OtherKeys)

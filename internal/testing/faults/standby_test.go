@@ -120,14 +120,14 @@ func (r *region) awaitRefusal(at *process, why string, command ...string) {
 	})
 }
 
-var digestLine = regexp.MustCompile(`took a digest.* partition=(\d+) position=(\S+) digest=(\d+)`)
+var digestLine = regexp.MustCompile(`took a digest.* partition=(\d+) position=(\S+) digest=(\d+) stamp=(\d+)`)
 
-type auditedAt struct{ partition, position string }
+type auditedAt struct{ partition, position, stamp string }
 
 func (r *region) digestsOf(node *process) map[auditedAt]string {
 	digests := map[auditedAt]string{}
 	for _, line := range digestLine.FindAllStringSubmatch(node.Log()[r.ownLog[node]:], -1) {
-		digests[auditedAt{line[1], line[2]}] = line[3]
+		digests[auditedAt{line[1], line[2], line[4]}] = line[3]
 	}
 	return digests
 }
