@@ -1,11 +1,11 @@
 package cores
 
 import (
-	"lanternfall.example/tallow/internal/sys/cpuwait"
 	"sync/atomic"
 	"time"
 
 	"lanternfall.example/tallow/internal/sys/cpu"
+	"lanternfall.example/tallow/internal/sys/cpuwait"
 )
 
 // unusedPins is taken by the first Scheduler after AllowPins.
@@ -86,10 +86,10 @@ func (m *machine) follow() {
 
 func (m *machine) endPeriod() {
 	const weight = 0.25
-	use, now := m.meter.Measure(), time.Now()
 	if m.pins != nil {
-		use = m.pins.narrow(use)
+		m.pins.aim(m.meter)
 	}
+	use, now := m.meter.Measure(), time.Now()
 	if m.mean.All != use.All {
 		m.mean = use
 	}

@@ -30,19 +30,18 @@ func newPins() *pins {
 	return &pins{witness: <-witness}
 }
 
-// narrow leaves out the cores that the operator has taken away since the start.
-func (p *pins) narrow(use cpu.Use) cpu.Use {
+// aim has a meter read the cores that the operator allows now.
+func (p *pins) aim(meter *cpu.Meter) {
 	var allowed unix.CPUSet
 	if unix.SchedGetaffinity(p.witness, &allowed) != nil {
-		return use
+		return
 	}
-	for core, idle := range use.IdleByCore {
-		if !allowed.IsSet(core) {
-			delete(use.IdleByCore, core)
-			use.All, use.Idle = use.All-1, max(use.Idle-idle, 0)
+	meter.Allowed = nil
+	for core, count := 0, allowed.Count(); len(meter.Allowed) < count; core++ {
+		if allowed.IsSet(core) {
+			meter.Allowed = append(meter.Allowed, uint64(core))
 		}
 	}
-	return use
 }
 
 // apply takes the thread that each spinning goroutine is on. It looks at all threads, since a new one inherits its maker's cores.

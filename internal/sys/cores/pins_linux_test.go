@@ -67,9 +67,11 @@ func TestPinsKeepThreadsToALayoutAndToTheOperatorsCores(t *testing.T) {
 	allow(shared)
 	p.apply(pinned, []int{spinning})
 	expectCores(t, "after the operator has taken its core", spinning, shared)
-	use := p.narrow(cpu.Use{All: 2, Idle: 1.5, IdleByCore: map[int]float64{cores[0]: 1, cores[1]: 0.5}})
-	if use.All != 1 || use.Idle != 0.5 || len(use.IdleByCore) != 1 {
-		t.Fatalf("it still counts on %+v", use)
+	m := &machine{Scheduler: new(Scheduler), pins: p, meter: cpu.NewMeter()}
+	m.meter.Allowed = []uint64{uint64(cores[0])} // as if the node had started on that core alone
+	m.endPeriod()
+	if idle, isRead := m.planner.idle[cores[1]]; !isRead || len(m.planner.idle) != 1 || m.mean.All != 1 || m.mean.Idle != idle {
+		t.Fatalf("once it has been moved to core %d, it counts on %+v", cores[1], m.mean)
 	}
 
 	allow(all)

@@ -9,9 +9,9 @@ import (
 // pins does nothing on this system.
 type pins struct{}
 
-func newPins() *pins                     { return nil }
-func (*pins) apply(layout, []int)        {}
-func (*pins) narrow(use cpu.Use) cpu.Use { return use }
-func (*pins) end()                       {}
+func newPins() *pins              { return nil }
+func (*pins) apply(layout, []int) {}
+func (*pins) aim(*cpu.Meter)      {}
+func (*pins) end()                {}
 
 func coreOf(int) int { return -1 }

@@ -22,9 +22,10 @@ func Cores() int {
 	return int(math.Ceil(min(float64(given), cgroup.Own().CPUQuota())))
 }
 
-// Meter reads the use of the processors that the process was allowed when the Meter was made.
+// Meter reads the use of the processors that the process is allowed on.
 type Meter struct {
-	allowed []uint64
+	// Allowed has their numbers, as of when the Meter was made. Its owner may bring them up to date.
+	Allowed []uint64
 	last    reading
 }
 
@@ -50,7 +51,7 @@ func NewMeter() *Meter {
 	m := new(Meter)
 	if self, err := procfs.Self(); err == nil {
 		status, _ := self.NewStatus() // without it no processor counts as idle, on any node of this kind
-		m.allowed = status.CpusAllowedList
+		m.Allowed = status.CpusAllowedList
 	}
 	m.last = m.read()
 	return m
@@ -61,9 +62,11 @@ func (m *Meter) Measure() Use {
 	before := m.last
 	m.last = m.read()
 	seconds := m.last.at.Sub(before.at).Seconds()
-	use := Use{Own: (m.last.own - before.own) / seconds, All: len(m.allowed), IdleByCore: map[int]float64{}}
-	for core, total := range m.last.idle {
-		if was, known := before.idle[core]; known {
+	use := Use{Own: (m.last.own - before.own) / seconds, All: len(m.Allowed), IdleByCore: map[int]float64{}}
+	for _, number := range m.Allowed {
+		core := int(number)
+		total, isOnline := m.last.idle[core]
+		if was, wasOnline := before.idle[core]; isOnline && wasOnline {
 			use.IdleByCore[core] = max(total-was, 0) / seconds
 			use.Idle += use.IdleByCore[core]
 		}
@@ -82,10 +85,8 @@ func (m *Meter) read() reading {
 		return r
 	}
 	stat, _ := proc.Stat()
-	for _, number := range m.allowed {
-		if times, isOnline := stat.CPU[int64(number)]; isOnline {
-			r.idle[int(number)] = times.Idle + times.Iowait
-		}
+	for number, times := range stat.CPU {
+		r.idle[int(number)] = times.Idle + times.Iowait
 	}
 	return r
 }
