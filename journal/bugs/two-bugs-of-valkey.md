@@ -9,4 +9,4 @@
 
 **Fix.** Every product that is NaN counts as 0, and a lag is at most the stream's length. Both start at level 7, since a logged command or script may store the result.
 
-**The comparison with Valkey** had to learn the difference (`engine/equivalence_test.go`). It no longer sends an intersection with a weight of 0 or infinity. The first test compares those with unions, which it does send. It lowers Valkey's lags to the stream's length where the reply shows that, and in `XINFO GROUPS` accepts a lower lag.
+**The comparison with Valkey** had to learn the difference (`engine/equivalence_test.go`). It does not send an intersection that would multiply 0 by infinity for a member of its result, nor put one with such a weight into a random block. The first test compares those with unions, which it does send. It lowers Valkey's lags to the length of Valkey's stream, and demands just that.

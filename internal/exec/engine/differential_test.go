@@ -137,7 +137,7 @@ func (p *pair) step(args []string) {
 	case err == nil && cmd.Spec.Is(command.Blocks): // by itself, it would keep Valkey waiting
 		p.block([][]string{args})
 		return
-	case isIncomparable(args) || (usesNameOrder(args) && !p.hasEqualScores(args)):
+	case isIncomparable(args) || (usesNameOrder(args) && !p.hasEqualScores(args)) || err == nil && p.multipliesZeroByInfinity(args):
 		return
 	case errors.Is(err, command.ErrCrossSlot): // this Valkey is not a cluster
 		return
@@ -155,6 +155,9 @@ func (p *pair) step(args []string) {
 	reply := p.tallow.submit(cmd.AppendPayload(nil), cmd.Writes())
 	got, wantRaw := p.tallow.finish(reply), p.valkey.callRaw(args...)
 	want := p.valkey.parse(wantRaw)
+	if omitsLength(args) {
+		want = withoutTrimmedLag(want, p.valkey.call("xlen", args[2]).Int)
+	}
 	if gotRaw := resp.Render(nil, reply.Body, p.tallow.protocol); isRandom(args) && want.Kind != resp.Error && want.Kind != resp.Null {
 		p.compareRandom(args, got, want)
 	} else if want.Kind == resp.Null && string(gotRaw) != string(wantRaw) {
@@ -173,6 +176,11 @@ func (p *pair) block(commands [][]string) {
 	if len(commands) == 0 {
 		return
 	}
+	for i, args := range slices.Backward(commands) {
+		if omitsLength(args) {
+			commands = slices.Insert(slices.Clone(commands), i+1, words("xlen", args[2]))
+		}
+	}
 	p.tallow.now = time.Now().UnixMilli()
 	got, want := p.tallow.finish(p.tallow.submitBlock(commands...)), p.valkey.block(commands...)
 	if len(got.Elements) != len(commands) || len(want.Elements) != len(commands) {
@@ -180,6 +188,9 @@ func (p *pair) block(commands [][]string) {
 		return
 	}
 	for i, args := range commands {
+		if omitsLength(args) {
+			want.Elements[i] = withoutTrimmedLag(want.Elements[i], want.Elements[i+1].Int)
+		}
 		p.compare(args, got.Elements[i], want.Elements[i])
 	}
 	p.compareKeys(commands...)

@@ -41,12 +41,6 @@ func isIncomparable(args []string) bool {
 	case isRange && limit > 0 && strings.HasPrefix(args[limit+1], "-"):
 		// A negative offset selects nothing, except in Valkey's large encoding.
 		return true
-	case isNamed(args, "zinter", "zinterstore") && hasWord(args, "weights"):
-		// Valkey 9.1.0 takes 0 times infinity for 0 only in the smallest operand (valkeyfixes_test.go).
-		return slices.ContainsFunc(args[slices.IndexFunc(args, func(arg string) bool { return strings.EqualFold(arg, "weights") }):], func(arg string) bool {
-			weight, err := strconv.ParseFloat(arg, 64)
-			return err == nil && (weight == 0 || math.IsInf(weight, 0))
-		})
 	case isNamed(args, "pfcount"):
 		// Valkey stores one key's count in its string.
 		return len(args) == 2
@@ -67,11 +61,52 @@ func isIncomparable(args []string) bool {
 	}
 }
 
+// riskyWeights returns the operands of an intersection, and by their position the weights that can make a product NaN.
+func riskyWeights(args []string) (keys []string, weights map[int]float64) {
+	at := 1 + strings.Count(args[0], "store")
+	if !isNamed(args, "zinter", "zinterstore") || len(args) <= at {
+		return nil, nil
+	}
+	count, _ := strconv.Atoi(args[at])
+	if count < 1 || count >= len(args)-at {
+		return nil, nil
+	}
+	keys, options := args[at+1:at+1+count], args[at+1+count:]
+	for i := range len(options) - count {
+		if !strings.EqualFold(options[i], "weights") {
+			continue
+		}
+		weights = map[int]float64{}
+		for position, text := range options[i+1 : i+1+count] {
+			if weight, err := strconv.ParseFloat(text, 64); err == nil && (weight == 0 || math.IsInf(weight, 0)) {
+				weights[position] = weight
+			}
+		}
+	}
+	return keys, weights
+}
+
+// multipliesZeroByInfinity reports whether an intersection does so for a member of its result.
+// Valkey 9.1.0 takes that for 0 only in the smallest operand (valkeyfixes_test.go).
+func (p *pair) multipliesZeroByInfinity(args []string) bool {
+	keys, weights := riskyWeights(args)
+	for position, weight := range weights {
+		members := flatten(p.valkey.call(slices.Concat(words("zinter", strconv.Itoa(len(keys))), keys)...))
+		for _, text := range flatten(p.valkey.call(slices.Concat(words("zmscore", keys[position]), members)...)) {
+			if score, err := strconv.ParseFloat(text, 64); err == nil && math.IsNaN(score*weight) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // unfitForBlock picks out commands that cannot be compared without looking between them.
 func unfitForBlock(args []string) bool {
 	cmd, err := parse(args)
+	_, risky := riskyWeights(args)
 	return err != nil || !strings.HasPrefix(string(cmd.Key), "{t}") || isIncomparable(args) || isRandom(args) || usesNameOrder(args) || strings.HasSuffix(args[0], "scan") ||
-		strings.HasPrefix(args[0], "sort")
+		strings.HasPrefix(args[0], "sort") || len(risky) > 0
 }
 
 func equivalent(args []string, got, want resp.Value) bool {
@@ -93,7 +128,7 @@ func equivalent(args []string, got, want resp.Value) bool {
 	case isNamed(args, "hkeys", "hvals", "keys", "smembers", "sunion", "sinter", "sdiff"):
 		return slices.Equal(sortedGroups(flatten(got), 1), sortedGroups(flatten(want), 1))
 	case isNamed(args, "xinfo", "xpending"):
-		return withoutStreamTimes(got).String() == withoutStreamTimes(withoutTrimmedLag(got, want, -1)).String()
+		return withoutStreamTimes(got).String() == withoutStreamTimes(withoutTrimmedLag(want, math.MaxInt64)).String()
 	case args[0][0] == 'z', strings.HasPrefix(args[0], "bz"):
 		return withPlainScores(got).String() == withPlainScores(want).String()
 	default:
@@ -101,24 +136,25 @@ func equivalent(args []string, got, want resp.Value) bool {
 	}
 }
 
-// withoutTrimmedLag lowers the lags of Valkey 9.1.0, which count trimmed entries, to the length of their stream.
-// XINFO GROUPS does not tell that, so it is taken from Tallow's lag there.
-func withoutTrimmedLag(got, want resp.Value, length int64) resp.Value {
-	parts := slices.Clone(want.Elements)
-	for i := range min(len(parts), len(got.Elements)) {
-		switch name, part := parts[max(i-1, 0)].Text(), &parts[i]; {
+// omitsLength picks out the command whose reply has lags, but not the length of their stream.
+func omitsLength(args []string) bool {
+	return len(args) == 3 && isNamed(args, "xinfo") && strings.EqualFold(args[1], "groups")
+}
+
+// withoutTrimmedLag lowers the lags of Valkey 9.1.0, which count trimmed entries, to the length of their stream, as given or as the reply shows it.
+func withoutTrimmedLag(reply resp.Value, length int64) resp.Value {
+	reply.Elements = slices.Clone(reply.Elements)
+	for i := range reply.Elements {
+		switch name, part := reply.Elements[max(i-1, 0)].Text(), &reply.Elements[i]; {
 		case part.Kind != resp.Int:
-			*part = withoutTrimmedLag(got.Elements[i], *part, length)
+			*part = withoutTrimmedLag(*part, length)
 		case name == "length":
 			length = part.Int
-		case name == "lag" && length >= 0:
-			*part = resp.Value{Kind: resp.Int, Int: min(part.Int, length)}
-		case name == "lag" && got.Elements[i].Kind == resp.Int && got.Elements[i].Int < part.Int:
-			*part = got.Elements[i]
+		case name == "lag":
+			part.Int = min(part.Int, length)
 		}
 	}
-	want.Elements = parts
-	return want
+	return reply
 }
 
 // withPlainScores rewrites the two scores that Valkey prints in more than one way:
