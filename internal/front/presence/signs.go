@@ -20,11 +20,11 @@ const (
 	// enoughDryLooks stand for a socket with room, if its client never stops sending. They are counted, and not
 	// timed, so that a slow machine takes longer to find out, and never gives up on a client for that.
 	enoughDryLooks = 20
-	// sendBuffer is taken for the most that a client's kernel holds for a socket, which by default is 4 MiB on Linux and macOS.
-	// One that holds more hides a hang-up for another signLife for each sendBuffer.
-	sendBuffer = 6 << 20
-	// signLife is how long a bulk load is left unread after a sign.
-	signLife = 700 * time.Millisecond
+	// sendBuffer is taken for the most that a client's kernel holds for a socket. On Linux that is 4 MiB by default, and a program
+	// may ask for 8 MiB. One that holds more hides a hang-up for another signLife for each sendBuffer.
+	sendBuffer = 8<<20 + 256<<10
+	// signLife is how long a bulk load is left unread after a sign, and so how long after a hang-up its old writes can still start.
+	signLife = 200 * time.Millisecond
 )
 
 // Signs has what a connection has noticed of its client. Each is a time, or zero.

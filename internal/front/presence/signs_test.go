@@ -21,22 +21,25 @@ func TestOnlyLooksThatFindTheSocketEmptyCountAsSigns(t *testing.T) {
 	}
 }
 
-// The client sends a MiB whenever one is read, until it has left. Its kernel then has four more.
+// The client sends a MiB whenever one is read, until it has left. Its kernel then has eight more, behind which the hang-up comes.
+// The reading begins 250 ms into a stall, and that ends at the timeout for plain writes, 1.25 s later.
 func TestBulkLoadIsReadOnlyAsFarAsItTakesToSeeItsClient(t *testing.T) {
-	const mebibyte, began, leavesAt, mostHeld = 1 << 20, time.Second, 4 * time.Second, 64 << 20
-	var s Signs
-	socket := Socket{Now: began, Unread: mebibyte}
-	for inKernel := 4; inKernel > 0; socket.Now += time.Millisecond {
-		seenAt := s.SeenAt(socket)
-		if seenAt > leavesAt {
-			t.Fatalf("it is seen %v after it has left", seenAt-leavesAt)
-		}
-		if socket.Now > began+LookAgain && socket.Now-seenAt > signLife+LookAgain || socket.Received > mostHeld {
-			t.Fatalf("at %v, it was last seen at %v, and %d MiB are held", socket.Now, seenAt, socket.Received/mebibyte)
-		}
-		if s.WantsMore(socket, int(socket.Received)) {
-			if socket.Received += mebibyte; socket.Now > leavesAt {
-				inKernel--
+	const mebibyte, began, timesOutAt, mostHeld, longestHidden = 1 << 20, time.Second, 2250 * time.Millisecond, 64 << 20, 250 * time.Millisecond
+	for leavesAt := began; leavesAt <= timesOutAt; leavesAt += 10 * time.Millisecond {
+		var s Signs
+		socket := Socket{Now: began, Unread: mebibyte}
+		for inKernel := 8; inKernel > 0 && socket.Now < timesOutAt; socket.Now += time.Millisecond {
+			seenAt := s.SeenAt(socket)
+			if seenAt > leavesAt || socket.Now > leavesAt+longestHidden {
+				t.Fatalf("it has left at %v, and at %v its hang-up is hidden, and it was last seen at %v", leavesAt, socket.Now, seenAt)
+			}
+			if socket.Now > began+LookAgain && socket.Now-seenAt > signLife+LookAgain || socket.Received > mostHeld {
+				t.Fatalf("at %v, it was last seen at %v, and %d MiB are held", socket.Now, seenAt, socket.Received/mebibyte)
+			}
+			if s.WantsMore(socket, int(socket.Received)) {
+				if socket.Received += mebibyte; socket.Now > leavesAt {
+					inKernel--
+				}
 			}
 		}
 	}
