@@ -44,6 +44,8 @@ type Log interface {
 	Oldest(p clustermap.PartitionID) clustermap.Seq
 	// Longest bounds the size of any one entry that a Read from seq may fetch, whatever its maxBytes.
 	Longest(p clustermap.PartitionID, seq clustermap.Seq) int
+	// BytesFrom returns about the size of p's entries from seq on.
+	BytesFrom(p clustermap.PartitionID, seq clustermap.Seq) int64
 	// Read fetches synced entries, consecutive from seq: at least one, and about
 	// maxBytes at most. It yields none if seq is trimmed or not synced yet. They are
 	// the entries that p held at the time of the call.

@@ -100,6 +100,7 @@ func (h *Host) open(id clustermap.PartitionID, starting bool) *Replica {
 	if history, ok := h.log.Recovered(r.id); ok && starting {
 		if history.Holds(applied) {
 			r.history = History{Base: history.Base, Ends: append([]clustermap.Position(nil), history.Ends...)}
+			r.noteRecovered()
 		} else {
 			h.log.Reset(r.id) // a snapshot overtook it
 		}

@@ -35,6 +35,13 @@ func (l *standbyLog) Recovered(clustermap.PartitionID) (history History, ok bool
 	return history, len(l.entries) > 0
 }
 
+func (l *standbyLog) BytesFrom(_ clustermap.PartitionID, seq clustermap.Seq) (bytes int64) {
+	for _, e := range l.entries[seq-1:] {
+		bytes += int64(e.Size())
+	}
+	return bytes
+}
+
 func (l *standbyLog) Reset(clustermap.PartitionID)                                 { l.mark, l.entries = l.mark+1, nil }
 func (*standbyLog) Release(clustermap.PartitionID, clustermap.Seq, clustermap.Seq) {}
 func (n *standbyNode) Report(report *control.Report) {

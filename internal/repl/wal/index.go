@@ -42,8 +42,8 @@ type run struct {
 	extents extentList
 	// wasCut means that the extents may hold replaced entries beyond last, so the run cannot grow.
 	wasCut bool
-	// longest is the size of its longest record.
-	longest uint32
+	// longest is the size of its longest record, and bytes that of all.
+	longest, bytes uint32
 }
 
 // partition is what the log knows about one partition.
@@ -150,7 +150,7 @@ func (p *partition) add(s span, in *segment, start, end int) {
 		p.runs = append(p.runs, run{span: s, segment: in, extents: extentList{packed: make([]byte, 0, expected)}})
 		r = p.lastRun()
 	}
-	r.last, r.longest = s.last, max(r.longest, uint32(end-start))
+	r.last, r.longest, r.bytes = s.last, max(r.longest, uint32(end-start)), r.bytes+uint32(end-start)
 	r.extents.add(extent{start: uint32(start), end: uint32(end), entries: uint32(s.last - s.first + 1)})
 }
 

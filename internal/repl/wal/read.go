@@ -65,6 +65,16 @@ func (l *Log) Longest(p clustermap.PartitionID, seq clustermap.Seq) (bytes int) 
 	return bytes
 }
 
+// BytesFrom implements [replica.Log].
+func (l *Log) BytesFrom(p clustermap.PartitionID, seq clustermap.Seq) (bytes int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, r := range l.index.of(p).runsFrom(seq) {
+		bytes += int64(r.bytes) * int64(r.last+1-max(r.first, seq)) / int64(r.last+1-r.first)
+	}
+	return bytes
+}
+
 // planRead copies the runs that hold a partition's entries from seq on.
 func (l *Log) planRead(p *partition, seq clustermap.Seq) []run {
 	runs := p.runsFrom(seq)

@@ -67,3 +67,19 @@ func TestLongestBoundsTheEntriesOfOnePartition(t *testing.T) {
 	}
 	l.mustClose()
 }
+
+func TestBytesOfRecoveredEntriesAreKnown(t *testing.T) {
+	const entries, size = 100, 10_000
+	options := smallOptions(vfs.NewMem())
+	l := mustOpen(t, options)
+	l.write(0, 1, entries, size)
+	l.write(1, 1, entries, size)
+	l.mustClose()
+	l = mustOpen(t, options)
+	for _, left := range []int64{entries, 33, 1, 0} {
+		if got := l.BytesFrom(0, clustermap.Seq(entries+1-left)); got < left*size || got > left*(size+100) {
+			t.Errorf("the last %d entries have %d bytes", left, got)
+		}
+	}
+	l.mustClose()
+}

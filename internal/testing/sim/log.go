@@ -166,6 +166,15 @@ func (l *sharedLog) Longest(p clustermap.PartitionID, seq clustermap.Seq) (bytes
 	return 0
 }
 
+func (l *sharedLog) BytesFrom(p clustermap.PartitionID, seq clustermap.Seq) (bytes int64) {
+	for _, e := range l.current.partitions[p].entries {
+		if e.Seq >= seq {
+			bytes += int64(e.Size())
+		}
+	}
+	return bytes
+}
+
 func (l *sharedLog) Read(p clustermap.PartitionID, seq clustermap.Seq, maxBytes int, done func([]call.Entry)) {
 	l.saw(logRead)
 	held, last := &l.current.partitions[p], l.syncedThrough(p)
