@@ -9,7 +9,7 @@ Release 0.5.0 dropped such a write 0.9 s after its arrival, if it knew of a hang
 
 ## What counts as a sign
 
-A socket that has had room for a round trip, a reply that has drawn no reset in a round trip, output that waits for the client, and [6 MiB of new input](bugs/bulk-load-is-refused.md) (`front/presence`). A round trip is taken to be 100 ms.
+A socket that has had room for a round trip, a reply that has drawn no reset in a round trip, output that waits for the client, and [over 8 MiB of new input](bugs/bulk-load-is-refused.md) (`front/presence`). A round trip is taken to be 100 ms.
 
 | a stalled connection with a full socket could | why, or why not |
 | --- | --- |

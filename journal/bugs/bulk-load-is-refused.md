@@ -18,6 +18,20 @@ In the stall above, all 80,000 writes ran, against none, and the gateway took 13
 **Tests.** `TestBulkLoadOutlastsAShortStall`, `TestBulkLoadIsReadOnlyAsFarAsItTakesToSeeItsClient` and `TestWriteThatIsGivenUpForAHiddenClientSaysSo`.
 Three tests of reading ahead met this bug when their process was paused for a second. They now send their bulk only once their first write has run.
 
+## Old writes landed on newer data
+
+**Found by** a tester of this fix (a model).
+
+**How it showed.** A client streamed 15 to 60 MB of `SET`s to a gateway while the backups were paused for 1.2 to 1.4 s, and closed 0.3 to 0.9 s before that ended. About 1,000 of its writes then ran, on top of another client's newer value. That was so in 9 trials of 10, and in none before the fix above.
+
+**Cause.** The cost above breaks the rule for hang-ups: a sign lets old writes start, and nothing looked for the next 0.7 s. And a program may ask Linux for a send buffer of 8 MiB, so one that had long left still gave a sign.
+
+**Fix.** A sign takes 8.25 MiB, and the next is looked for after 0.2 s. That is within the 0.25 s by which any write may [follow a hang-up](../old-writes.md#what-is-left). No write landed late in 12 trials. A client that stayed with 120 MB through stalls of 1.35 s had none refused.
+
+**Cost.** The 64 MiB last for about 1.7 s of a stall, and the last sign for 0.9 s more. That still covers the default timeout. Of 24 clients that streamed slow scripts on an overloaded machine, 16, 11 and 7 were refused, against 13, 13 and 4 with the longer wait, and 19 to 24 with no such sign.
+
+**Test.** `TestBulkLoadIsReadOnlyAsFarAsItTakesToSeeItsClient` now bounds how long a hang-up is hidden, whenever it comes.
+
 ## Slow scripts at a gateway
 
 A node gives its connections turns, but a gateway's clients share its links. The first could put 1,024 scripts there, so the others went without a reply for as long as all of those took.
@@ -40,7 +54,7 @@ These are 24 clients that streamed scripts of about a millisecond for 20 s, on a
 
 ## Still open
 
-With scripts of 7 to 10 ms, 10 of those clients were still refused. Each gap of over 0.7 s costs 6 MiB, which a slow stream does not use up, until the connection has its share of the buffers.
+With scripts of 7 to 10 ms, 10 of those clients were still refused. Each gap in the replies costs a sign's worth of memory, which a slow stream does not use up, until the connection has its share of the buffers.
 Without a reply to send, or memory to read into, a client that has left looks the same as one that has stayed. So the cure must shorten that gap.
 
 | cure, judged by reasoning | why it was not built |

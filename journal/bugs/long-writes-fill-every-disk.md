@@ -68,3 +68,17 @@ The three changes below were not measured apart.
 **What is left.** A node whose data does not fit exits, as it does if another program fills its disk. A flood can do that to a node with much less space than the others, if it is silent meanwhile.
 
 **Tests.** `TestFlushLeavesTheOpenMemtableInTheFloor`, `TestLoggedBytesAreChargedUntilTheyAreMeasured`, `TestLogWaitsOnlyWhileItWouldTakeTheSpaceOfFlushes` and `TestLogBeginsNoSegmentUntilThereIsRoom`.
+
+## A restart hid what was yet to be stored
+
+Found by a tester of this fix (a model).
+
+**How it showed.** The same node, with 300 or 350 MiB to catch up on, was killed five times on the way. In three runs of three its log grew to over 300 MiB, and it exited for want of space, and again at its next starts. No write was lost.
+
+**Cause.** Only entries that this run had logged counted as unstored. After a start, the log held 200 MiB that the store lacked, and took as much again as if it held none.
+
+**Fix.** A start counts the entries that it finds in the log and not in the store, as it does those that leave memory.
+
+**What is left.** In four such runs the node stayed up twice. In the other two it exited once for want of space, and stayed up after its next start, though one of them still had a full disk seconds later. There the log had grown by a segment at each of the last starts, while the store had not. The likely cause is the wait that ends after 3 s.
+
+**Tests.** `TestEntriesThatAStartFindsInTheLogCountAsUnapplied` and `TestBytesOfRecoveredEntriesAreKnown`. `TestLogOfANodeWaitsForItsStoreAndThenGoesOn` shows that a node's log asks its store.

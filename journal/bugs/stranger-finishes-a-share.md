@@ -12,6 +12,12 @@
 
 **Tests.** `TestAStrangerGetsNoRepliesOfAShare` and `TestOnlyItsOwnUserChangesAShareOrGetsItsReplies`.
 
+## A user who becomes restricted
+
+**Found by** a tester of this fix (a model). A Go client sent matches while its user was made unrestricted and restricted again, eight times. Seven got `ErrUnknown` with `IDEXPIRED`, and each had counted once.
+
+A node names no sender for an unrestricted user, so its share belongs to anybody. Its Finish then carries its name, and passes for a stranger's. Naming every sender would cure that, at the cost of rewriting each step of every match. This is open: `TestOpenBugUserWhoBecomesRestrictedLosesItsShare`.
+
 ## Still open
 
 By reading, a pivot's commit record and a pop's lock have no owner. A user who guesses the name of an attempt that is under way can decide or forget it, or give a pop its verdict. It gets no reply that way.

@@ -13,6 +13,7 @@ import (
 	"lanternfall.example/tallow/internal/proto/requestid"
 	"lanternfall.example/tallow/internal/proto/resp"
 	"lanternfall.example/tallow/internal/proto/twophase"
+	"lanternfall.example/tallow/internal/testing/knownbug"
 )
 
 // Any user can send a step, so these tests send those that no coordinator would.
@@ -246,4 +247,18 @@ func TestOnlyItsOwnUserChangesAShareOrGetsItsReplies(t *testing.T) {
 			n.expectSameOnBackup()
 		})
 	}
+}
+
+func TestOpenBugUserWhoBecomesRestrictedLosesItsShare(t *testing.T) {
+	n := newSteppingNode(t)
+	a := n.attempt("a", "ZINCRBY board 1 m; INCR wallet")
+	a.step.IsOpen = true
+	a.step.Span = a.prepare("INCR wallet", "opened...").Span
+	finish := a.order()
+	finish.Sender = requestid.Anybody.Of("ann")
+	var symptom error
+	if answer := a.send(finish, nil, "..."); len(answer.Reply) == 0 {
+		symptom = fmt.Errorf("its own Finish got %v, and no replies", answer.Outcome)
+	}
+	knownbug.Expect(t, "stranger-finishes-a-share", symptom)
 }
