@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -14,11 +13,11 @@ import (
 	"lanternfall.example/tallow/internal/testing/testcluster"
 )
 
-// A pagesConn reads pages a little at a time, and tells of each such read.
+// A pagesConn reads pages a little at a time, and tells of each such read. An error in return fails it.
 type pagesConn struct {
 	net.Conn
 	isForPages atomic.Bool
-	afterRead  func(size int)
+	afterRead  func(size int) error
 }
 
 func (c *pagesConn) Write(data []byte) (int, error) {
@@ -29,18 +28,20 @@ func (c *pagesConn) Write(data []byte) (int, error) {
 func (c *pagesConn) Read(into []byte) (int, error) {
 	size, err := c.Conn.Read(into[:min(len(into), 16<<10)])
 	if c.isForPages.Load() {
-		c.afterRead(size)
+		if broken := c.afterRead(size); broken != nil {
+			return 0, broken
+		}
 	}
 	return size, err
 }
 
 // startFilling starts a gateway that copies the key b, and knows of some peers.
-func startFilling(t *testing.T, cluster *testcluster.Cluster, afterRead func(g *copier, address string, size int), peers ...string) *copyingGateway {
+func startFilling(t *testing.T, cluster *testcluster.Cluster, afterRead func(g *copier, address string, size int) error, peers ...string) *copyingGateway {
 	g := &copyingGateway{t: t}
 	var room atomic.Int64 // no fill begins before g is set
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, network, address)
-		return &pagesConn{Conn: socket, afterRead: func(size int) { afterRead(g.copier, address, size) }}, err
+		return &pagesConn{Conn: socket, afterRead: func(size int) error { return afterRead(g.copier, address, size) }}, err
 	}
 	g.address, _ = startObserved(t, Config{
 		Cluster: driver.Options{Seeds: cluster.Seeds(), Timeout: testcluster.Patience, Dial: dial}, CopyKeys: []string{"b"},
@@ -63,20 +64,41 @@ func (c *copyingGateway) await(isThere func(keeper.Status) bool) {
 	})
 }
 
+// startStuckFill returns a gateway whose fill stops after its first pages, until it is freed.
+func startStuckFill(t *testing.T, cluster *testcluster.Cluster) (_ *copyingGateway, free func()) {
+	stuck, free := context.WithCancel(t.Context())
+	g := startFilling(t, cluster, func(g *copier, _ string, _ int) error {
+		if g.Status()[0].Loaded > 0 {
+			<-stuck.Done()
+		}
+		return nil
+	})
+	g.await(func(s keeper.Status) bool { return s.Loaded > 0 })
+	return g, free
+}
+
+func TestAFillBehindAStuckCopyTurnsToThePrimaryIfNoBackupAnswers(t *testing.T) {
+	t.Parallel()
+	const members = 40_000
+	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
+	connect(t, startCopying(t, cluster, 0, "").address).fillBoard("b", members)
+	first, _ := startStuckFill(t, cluster)
+	primary := cluster.Primary("b").Addr
+	second := startFilling(t, cluster, func(_ *copier, address string, _ int) error {
+		if address != first.address && address != primary {
+			return net.ErrClosed
+		}
+		return nil
+	}, first.address)
+	second.await(func(s keeper.Status) bool { return s.Ready && s.Loaded == members })
+}
+
 func TestACopyPassesOnItsFirstPagesAndHoldsUpNobodyWhenItStops(t *testing.T) {
 	const members = 40_000
 	cluster := testcluster.Start(t, testcluster.Options{Partitions: 1})
 	primary := connect(t, startCopying(t, cluster, 0, "").address)
 	primary.fillBoard("b", members)
-	freed := make(chan struct{})
-	free := sync.OnceFunc(func() { close(freed) })
-	defer free()
-	first := startFilling(t, cluster, func(g *copier, _ string, _ int) {
-		if g.Status()[0].Loaded > 0 {
-			<-freed
-		}
-	})
-	first.await(func(s keeper.Status) bool { return s.Loaded > 0 })
+	first, free := startStuckFill(t, cluster)
 
 	var second *copyingGateway
 	var passedOn atomic.Int64
@@ -84,10 +106,11 @@ func TestACopyPassesOnItsFirstPagesAndHoldsUpNobodyWhenItStops(t *testing.T) {
 		if tries == 5 {
 			t.Fatal("a copy that is being filled gives out no page")
 		}
-		second = startFilling(t, cluster, func(_ *copier, address string, size int) {
+		second = startFilling(t, cluster, func(_ *copier, address string, size int) error {
 			if address == first.address {
 				passedOn.Add(int64(size))
 			}
+			return nil
 		}, first.address)
 		second.await(func(s keeper.Status) bool { return s.Ready })
 	}
