@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"runtime"
 	"slices"
@@ -26,29 +27,34 @@ import (
 
 const hotKey = "{event}board"
 
-// openEdges waits until the hot key has all its edges, and they are open, or rest, as one may on a crowded machine. It returns the open ones.
-func openEdges(t *testing.T, cluster *testcluster.Cluster) (edges []*testcluster.Process) {
+// openEdges returns all of the hot key's edges. One that rests comes last, since it may open at any time.
+func openEdges(t *testing.T, cluster *testcluster.Cluster) []*testcluster.Process {
+	t.Helper()
+	return slices.Concat(awaitEdges(t, cluster))
+}
+
+// awaitEdges waits until the hot key has all its edges, and they are open, or rest, as one may on a crowded machine.
+func awaitEdges(t *testing.T, cluster *testcluster.Cluster) (edges, resting []*testcluster.Process) {
 	t.Helper()
 	testcluster.Eventually(t, func() error {
 		var status admin.Status
 		if _, err := cluster.Status(&status); err != nil || len(status.HotSlots) != 1 {
 			return fmt.Errorf("the hot slots are %v: %w", status.HotSlots, err)
 		}
-		edges = nil
-		resting := 0
+		edges, resting = nil, nil
 		for _, edge := range status.HotSlots[0].Edges {
 			if edge.State == "open" && cluster.Node(edge.Node).Running() {
 				edges = append(edges, cluster.Node(edge.Node))
 			} else if edge.State == "resting" {
-				resting++
+				resting = append(resting, cluster.Node(edge.Node))
 			}
 		}
-		if len(edges)+resting != status.HotSlots[0].Wanted {
+		if len(edges) == 0 || len(edges)+len(resting) != status.HotSlots[0].Wanted {
 			return errors.New(status.HotSlots[0].Summary())
 		}
 		return nil
 	})
-	return edges
+	return edges, resting
 }
 
 // The edges reach the primary by tickets, so neither TLS nor the loss of the default user may keep them out.
@@ -322,17 +328,21 @@ func TestAllNodesShowAHostOneEdgeAndHostsUseThemAll(t *testing.T) {
 		}
 		return nil
 	})
-	// A starved node may lose its place meanwhile, so the count is made again until one meets no change.
+	// A starved node may lose its place or rest meanwhile, so the count is made again until one meets no change.
 	testcluster.Eventually(t, func() error {
-		used := map[string]bool{}
+		used, wanted := map[string]bool{}, map[string]bool{}
+		open, _ := awaitEdges(t, cluster)
+		for _, edge := range open {
+			wanted[edge.Addr] = true
+		}
 		for host := range byte(hosts) {
 			edge, err := edgeOfHost(t, cluster, host+1)
 			if used[edge] = true; err != nil {
 				return err
 			}
 		}
-		if len(used) != 3 {
-			return fmt.Errorf("the hosts use the edges %v", used)
+		if len(used) < 2 || !maps.Equal(used, wanted) {
+			return fmt.Errorf("the hosts use the edges %v, of %v", used, wanted)
 		}
 		return nil
 	})
