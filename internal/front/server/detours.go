@@ -137,9 +137,18 @@ type routing struct {
 	of *hotPartitions
 	// edges has its host's edge for each, or zero.
 	edges []clustermap.NodeID
-	// passedOn has the slots for which this edge has sent it to another, each with the partition's opened.
-	passedOn map[clustermap.Slot]clustermap.Version
+	// passedOn has what this edge has sent to another, each with the partition's opened.
+	passedOn map[passage]clustermap.Version
 }
+
+// A passage is a slot's commands, or else its WATCH. That counts apart, since one caller may send it before its library has read
+// another's MOVED. If it stayed, its block would go to the new edge, where nothing is watched.
+type passage struct {
+	slot    clustermap.Slot
+	isWatch bool
+}
+
+var watchToken = command.Lookup([]byte("watchtoken"))
 
 // currentRouting spares each command the choice among the edges.
 func (h *handler) currentRouting() *routing {
@@ -166,12 +175,13 @@ func (h *handler) detours() (detours []topology.Detour) {
 
 // detourFor returns the edge to which the command being dispatched must send its client, or zero.
 // A transaction stays where it has begun, since some clients would go on elsewhere without their WATCH.
-func (h *handler) detourFor(slot clustermap.Slot, relays bool) clustermap.NodeID {
+func (h *handler) detourFor(parsed *command.Command, relays bool) clustermap.NodeID {
 	if _, hasBegun := h.conn.Session().Transaction.Key(); hasBegun || h.conn.Tagged() || h.relaysAll() {
 		return 0
 	}
 	r, self := h.currentRouting(), h.server.backend.Self()
-	i := r.of.find(slot.Partition(h.server.partitionCount()))
+	slot := clustermap.SlotOf(parsed.Key)
+	i, passed := r.of.find(slot.Partition(h.server.partitionCount())), passage{slot, parsed.Spec == watchToken}
 	if i < 0 {
 		return 0
 	}
@@ -182,24 +192,24 @@ func (h *handler) detourFor(slot clustermap.Slot, relays bool) clustermap.NodeID
 		return edge
 	// An edge passes a client on only to one that it prefers, so two with different maps can't send it to each other. It does so
 	// once, since they may also see different addresses for it, as behind some NATs.
-	case r.passedOn[slot] == hot.opened || topology.Preference(topology.LotOf(h.conn.Session().Host()))(edge, self) > 0:
+	case r.passedOn[passed] == hot.opened || topology.Preference(topology.LotOf(h.conn.Session().Host()))(edge, self) > 0:
 		return 0
 	default:
 		if r.passedOn == nil {
-			r.passedOn = map[clustermap.Slot]clustermap.Version{}
+			r.passedOn = map[passage]clustermap.Version{}
 		}
-		r.passedOn[slot] = hot.opened
+		r.passedOn[passed] = hot.opened
 		return edge
 	}
 }
 
 // sendsToEdge reports whether it has answered a call with a redirect to an edge, or with an earlier command's refusal.
-func (h *handler) sendsToEdge(op *conn.Call, key []byte, relays bool) bool {
-	slot := clustermap.SlotOf(key)
-	edge := h.detourFor(slot, relays)
+func (h *handler) sendsToEdge(op *conn.Call, parsed *command.Command, relays bool) bool {
+	edge := h.detourFor(parsed, relays)
 	if edge == 0 {
 		return false
 	}
+	slot := clustermap.SlotOf(parsed.Key)
 	if op.Admit(slot, slot.Partition(h.server.partitionCount())) == command.NotRefused {
 		op.Outcome, op.MovedTo = call.Moved, edge
 		op.Refuse(h.server.movedError(slot, edge))

@@ -90,7 +90,7 @@ func (h *handler) runsAtEdge(op *conn.Call, parsed *command.Command) bool {
 		return false
 	}
 	relays := h.relays(parsed.Key)
-	if h.sendsToEdge(op, parsed.Key, relays) {
+	if h.sendsToEdge(op, parsed, relays) {
 		return true
 	}
 	if relays {
@@ -122,7 +122,7 @@ func (h *handler) CheckQueued(op *conn.Call, parsed *command.Command) error {
 	slot := clustermap.SlotOf(parsed.Key)
 	partition := slot.Partition(len(layout.Partitions))
 	relays := h.mayRelay() && h.relays(parsed.Key)
-	target := h.detourFor(slot, relays)
+	target := h.detourFor(parsed, relays)
 	if target == 0 && !relays && (parsed.Writes() || !h.readsAtBackup(partition)) {
 		target = redirectTarget(layout, layout.Partitions[partition], h.server.backend.Self())
 	}

@@ -322,9 +322,11 @@ func TestAllNodesShowAHostOneEdgeAndHostsUseThemAll(t *testing.T) {
 	cluster.MustRun("hot", hotKey, "--edges", "3")
 	testcluster.Eventually(t, func() error {
 		if !slices.ContainsFunc(early, func(conn *redis.Conn) bool {
-			return redis.HasErrorPrefix(conn.ZCard(t.Context(), hotKey).Err(), "MOVED")
+			// Another caller's WATCH may be on its way already, and must not stay behind.
+			return redis.HasErrorPrefix(conn.ZCard(t.Context(), hotKey).Err(), "MOVED") &&
+				redis.HasErrorPrefix(conn.Do(t.Context(), "WATCH", hotKey).Err(), "MOVED")
 		}) {
-			return errors.New("no client of the only edge is sent to those that have opened since")
+			return errors.New("no client of the only edge is sent to those that have opened since, with its next WATCH")
 		}
 		return nil
 	})
