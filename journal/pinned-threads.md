@@ -55,14 +55,14 @@ Flipped within one run, with cores assigned from outside, pins took 0.83 / 2.21 
 
 ## Beside 0.5.0 and Valkey
 
-These took turns on one machine, with the generator of 0.5.0, for 8 s at each rate. 9de410ad also has other changes, which make an update cheaper for the core. Every score was exact.
+These took turns on one machine, with the generator of 0.5.0, for 8 s at each rate. 724c960c also has other changes, which make an update cheaper for the core. Every score was exact.
 
-| a second | 0c1cd5c5 | 9de410ad | Valkey 9.1, one run of 6 s |
+| a second | 0c1cd5c5 | 724c960c | Valkey 9.1, one run of 6 s |
 | --- | --- | --- | --- |
 | 30,000 | 0.81 / 1.90, 0.85 / 2.54, 0.83 / 2.30 | 0.74 / 1.51, 0.69 / 1.39, 0.66 / 1.55 | 0.24 / 1.05 |
 | 75,000 | 1.16 / 8.0, 1.28 / 6.1, 1.30 / 9.5 | 0.98 / 5.5, 0.97 / 3.8, 0.78 / 2.4 | Not run. Its p99 was 6.8 at 55,000, and 17 at 65,000 |
 
-One run of `scripts/failover.sh` with 9de410ad had a p99 of 5.5 ms over its kill and move, a longest gap of 29 ms, and no error.
+One run of `scripts/failover.sh` with 724c960c had a p99 of 5.5 ms over its kill and move, a longest gap of 29 ms, and no error.
 
 The stage "connection" typically took 25 to 28 µs, against 27 to 31, so that part of [the fixes' cost](cost-of-fixes.md#the-first-fixes-after-050) is won back.
 The counted work is not: for a score update it is 1% above 0.5.0's, and for `GET` and `SET` 1 to 5%. Counted by function, `GET`'s excess is some fifty calls of small functions, most of which test one flag, and each counts as 10 ns. We left those.
