@@ -30,11 +30,11 @@ Two rules that a change can break without any compiler error: every path that wr
 
 | problem | where to start |
 | --- | --- |
-| The primary's core tops out near 170,000 updates a second, and the peaks bring 200,000. The gain of queued moves fades if one update in 200 adds a member | [The tree off the core](tree-off-core.md) |
+| The primary's core tops out near 200,000 updates a second, which is what the peaks bring. It takes 4.6 to 4.9 µs for each, and the aim is 4. The gain of queued moves fades if one update in 200 adds a member | [The tree off the core](tree-off-core.md) |
 | The generator takes 20 µs an operation, so ten cores fall behind in the peaks. The event's highest rate and a kill at its full rate have not been timed | [The world event](world-event.md) |
 | After a kill on crowded cores, single updates waited 0.5 to 0.85 s, though the gap was under 125 ms | [The new primary's socket threads](world-event.md#killing-the-primary) |
 | On separate machines, a fifth of the event fills the network of the board's primary, and its rate then falls | [Full size](full-size.md#towards-two-million-commands) |
-| Clients can't leave a starved edge, and a lost zone's load falls unevenly | [The whole event](where-time-goes.md#the-whole-event-for-15-minutes), [large failures](large-failures.md#what-stands-in-the-way) |
+| Edges are nearly full in the peaks, a fill takes five times its limit, and a lost zone's load falls unevenly | [The whole event](where-time-goes.md#the-event-with-resting-edges-and-a-lighter-core), [large failures](large-failures.md#what-stands-in-the-way) |
 | During a move of 40M members, updates wait for up to 0.4 s | [A huge board](huge-board.md#the-move) |
 | On crowded cores a silent fault stalls a partition for 2 to 4 s, and a replica can stay unready for over a minute | [Faults during repairs](faults-during-repairs.md) |
 | Matches reach about 4,000 a second on 22 cores, not 10,000, and their p99 passes 20 ms near 2,000 | Total CPU, and trades that drain busy keys: [open shares](open-shares.md#what-stands-in-the-way) |
@@ -115,3 +115,10 @@ The first few were at a load of 200 to 900 on 32 cores.
 - `survives_zone_loss` is briefly false during moves.
 - `import --follow` reported a differing key in one of 37 runs. [T43](bugs/T43.md) may be the cause.
 - `TestRunningArchiverFollowsARollback` failed in 2 of 30 runs at a load of 470, apparently while no controller led.
+
+## Suspected, and not tried
+
+- A damaged replica never applies the entries that it recovers from its log, yet they now count against its disk. On a nearly full disk, `RefuseCopy` might then refuse its repair.
+- An edge that has passed a connection on redirects its `WATCH` too, and then runs a block that still comes on that connection. A client that followed the one redirect and sent its block to the old edge would commit unguarded. We know of no library that does.
+- A stalled bulk load's socket is looked at every 100 ms, so its hang-up may stay hidden for 0.33 s, and not 0.25.
+- A node does not notice a CPU quota that is added while it runs, and goes on spinning. Hogs of a higher priority on its pinned cores made updates wait 120 to 200 ms.

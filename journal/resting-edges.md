@@ -57,7 +57,7 @@ Each cell has three alternating runs of f98c7edf and the new build. The host wit
 So pauses of 20 ms stay under the limit, and when all edges stall, an unlucky one may rest for no gain. The Go client's three changes and the kept copy were tested, but not timed apart. The trigger for a lost copy was tested only with scripted reports.
 
 **The Go client can leave sooner by itself, and where all edges stall that is the larger gain.** It leaves an edge that ignores a `PING` after four times `QuietAfter`, which is 400 ms. With `QuietAfter` at 12 ms, the whole run's p99 in the last row fell from 147, 127 and 157 ms to 50, 50 and 45, and the old build gained as much.
-The default stays, since nothing bounds how many clients leave at once, and after two edges they turn to the primary. It has not been tried on edges that are near their limit.
+The default stays, since nothing bounds how many clients leave at once, and after two edges they turn to the primary. On edges that are near their limit, [12 ms made the event collapse](where-time-goes.md#the-event-with-resting-edges-and-a-lighter-core).
 
 ## Wrong guesses
 

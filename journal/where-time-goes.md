@@ -292,3 +292,56 @@ Nearly all the refusals came before the first fault. An echo that we had sent to
 
 **The question.** Slow edges now rest, marks and updates cost the core less, and fills pass down a chain. Do those bring an update's p99 within twice the limit, and does the whole event then hold for 15 minutes, with a killed edge, a killed primary and a move?
 Only separate machines starve one by one, and one machine can't hold the 32 copies. The layout is the last one's.
+
+The short runs are of 2c4e6380, and the long one of 58b2ee73, which differs little. **The hosts were others than in the last run,** but their echo was about the same, and they withheld about as much. Every row is one run, from 3,000 Go clients.
+
+| ms | update: half, 90%, 99%, last | rank: half, 99% | refused |
+| --- | --- | --- | --- |
+| `ECHO` at the edges, just before the long run, 15 s | 3.4, 11, 32.5, 135 | | |
+| The limit: that echo, two more round trips and a sync | 7.5, 15, **37** | | |
+| 400,000 a second, 60 s, after an echo of 35 | 25, 56, **98**, 1,200 | 44, 780 | None |
+| 400,000, 15 minutes, with the faults | 19, 42, **75**, 852 | 36, 212 | None |
+
+**The p99 is 2.05 times the limit, where the aim is twice.** The echo moved between 31 and 35 in three runs, so that miss is within the noise. The median is 2.5 times its limit.
+All 40 million members matched the 100.3 million acknowledged writes of all these runs, and no reply was wrong. Stock clients have not been run at this size since [one host uses one edge](one-table.md).
+
+| seconds | what happened | an update's p99 in each 15 s, ms |
+| --- | --- | --- |
+| 0 to 120 | Nothing, but up to three edges rest | 70 to 98 |
+| 120 to 360 | An edge is killed, and starts again a minute later | 66 to 78 |
+| 360 to 600 | The primary is killed, and starts again after 20 s. One generator's longest gap was 88 ms | 66 to 97 |
+| 600 to 660 | The board moves to a new node | 71 to 107 |
+| 660 to 900 | Nothing | 65 to 83 |
+
+| a phase, s | limit | half | 90% | last | why the last was last |
+| --- | --- | --- | --- | --- | --- |
+| Filling 32 edges [down a chain](chains.md) | 11 | 34 | 44 | 52 | Not traced. It took 83 before |
+| Moving the board, under load | 11 | | | 60 | Not traced. It took 31 before, and edges were filling at the same time |
+
+| cores, in five minutes before the primary's death | computing | kernel, with the tunnel | disk | withheld | idle | packets a second |
+| --- | --- | --- | --- | --- | --- | --- |
+| The primary, of 8 | 1.9 | 3.2 | 0.2 | 0.35 | 2.3 | 35,000 |
+| A backup, of 8 | 0.9 to 1.15 | 1.0 | 0.2 | 0.04 to 0.4 | 5.3 to 6.0 | 5,000 |
+| The median edge, of 2 | 0.6 | 0.85 | 0 | 0.13 | 0.45 | 15,000 |
+
+In the run of 60 s the primary's core was 62% busy, where it had been 82%, and its machine spent 1.8 cores on polling. These are its stages then, and those of three busy edges in the long run.
+
+| ms | typical | slowest 1% |
+| --- | --- | --- |
+| An update at the primary | 4.6 | 27.5 |
+| Of that, waiting for the core | 0 | 1.9, where it was 47 |
+| Of that, a backup's answer | 2.6 | **18.3** |
+| An update at an edge, in its socket and connection | 0.7 to 1.6 | **17 to 50** |
+| From the edge to the primary and back | **14 to 20** | 36 to 57 |
+| A read at an edge, for its pull | 15 to 20 | 22 to 55 |
+| A read at an edge, for the changes before it | 7 to 33 | **60 to 155** |
+
+### What stands in the way
+
+1. **Edges are nearly full in the peaks.** An edge and its tunnel use 1.45 of two cores on average, and the rate doubles in a peak. The way to the primary and back takes 14 to 20 ms, of which the primary has 5 and the network 2. We infer that the rest is spent in the edge's queues for a core, and in the spacing of its batches.
+   In one edge's profile, applying changes took 0.31 core, which was half of the process. A fifth of that was in `equalRun`, which searches among equal scores.
+2. **The slowest updates at the primary wait for a backup.** The backups' hosts withheld 0.14 and 0.28 core in that run.
+3. On average 1.6 edges rested, and four at most. A spare node takes the place of one that stays slow, so the slowest few machines took turns, and each turn cost a fill of 20 to 34 s.
+
+**A wrong guess.** On one machine, a `QuietAfter` of 12 ms had [cut the p99 to a third](resting-edges.md#the-go-client) where all edges stall. Here it collapsed the event at once: half the rate or less was served, waits reached 78 s, and nearly 3% of the requests ended in an error.
+Healthy edges take longer than the 48 ms after which such a client leaves, and we infer that the clients then crowded the primary, which was barred for its packets. Nothing bounds how many clients leave at once, so a long stall of many edges may do the same at the default. That has not been tried.
